@@ -2097,7 +2097,11 @@ type KeyOutcome struct {
 	// The hashes of the failed statements that the transaction went on from, before it committed.
 	Survived []uint64 `protobuf:"fixed64,13,rep,packed,name=survived,proto3" json:"survived,omitempty"`
 	// As in a Verdict.
-	FailedPart    *Failure `protobuf:"bytes,14,opt,name=failed_part,json=failedPart,proto3" json:"failed_part,omitempty"`
+	FailedPart *Failure `protobuf:"bytes,14,opt,name=failed_part,json=failedPart,proto3" json:"failed_part,omitempty"`
+	// Once the key is spent, this and reused are all that is left.
+	Spent Reason `protobuf:"varint,15,opt,name=spent,proto3,enum=strandline.wire.Reason" json:"spent,omitempty"`
+	// The key had an outcome before, which was forgotten.
+	Reused        bool `protobuf:"varint,16,opt,name=reused,proto3" json:"reused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2179,6 +2183,20 @@ func (x *KeyOutcome) GetFailedPart() *Failure {
 		return x.FailedPart
 	}
 	return nil
+}
+
+func (x *KeyOutcome) GetSpent() Reason {
+	if x != nil {
+		return x.Spent
+	}
+	return Reason_REASON_UNSTATED
+}
+
+func (x *KeyOutcome) GetReused() bool {
+	if x != nil {
+		return x.Reused
+	}
+	return false
 }
 
 type Verdicts struct {
@@ -5294,7 +5312,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"made_after\x18a \x01(\v2\x17.strandline.wire.MomentR\tmadeAfterB\x0f\n" +
 	"\r_committed_inJ\x04\b<\x10=J\x04\b_\x10`\"$\n" +
 	"\bQuestion\x12\x18\n" +
-	"\afailure\x18\x01 \x01(\x06R\afailure\"\x88\x02\n" +
+	"\afailure\x18\x01 \x01(\x06R\afailure\"\xcf\x02\n" +
 	"\n" +
 	"KeyOutcome\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x18\n" +
@@ -5304,7 +5322,9 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x06placed\x18\v \x01(\bR\x06placed\x12\x1a\n" +
 	"\bsurvived\x18\r \x03(\x06R\bsurvived\x129\n" +
 	"\vfailed_part\x18\x0e \x01(\v2\x18.strandline.wire.FailureR\n" +
-	"failedPart\"\xd3\x02\n" +
+	"failedPart\x12-\n" +
+	"\x05spent\x18\x0f \x01(\x0e2\x17.strandline.wire.ReasonR\x05spent\x12\x16\n" +
+	"\x06reused\x18\x10 \x01(\bR\x06reused\"\xd3\x02\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x124\n" +
@@ -5684,39 +5704,40 @@ var file_strandline_wire_messages_proto_depIdxs = []int32{
 	6,  // 33: strandline.wire.Transaction.made_after:type_name -> strandline.wire.Moment
 	5,  // 34: strandline.wire.KeyOutcome.failure:type_name -> strandline.wire.Failure
 	5,  // 35: strandline.wire.KeyOutcome.failed_part:type_name -> strandline.wire.Failure
-	19, // 36: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
-	5,  // 37: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
-	5,  // 38: strandline.wire.Verdict.failed_part:type_name -> strandline.wire.Failure
-	18, // 39: strandline.wire.Early.verdicts:type_name -> strandline.wire.Verdicts
-	27, // 40: strandline.wire.Early.entries:type_name -> strandline.wire.Entry
-	24, // 41: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
-	3,  // 42: strandline.wire.Follow.use:type_name -> strandline.wire.Follow.Use
-	27, // 43: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	31, // 44: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	7,  // 45: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	29, // 46: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
-	33, // 47: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
-	31, // 48: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	41, // 49: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	39, // 50: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	38, // 51: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	40, // 52: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	40, // 53: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	37, // 54: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
-	33, // 55: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
-	31, // 56: strandline.wire.Call.stamp:type_name -> strandline.wire.Stamp
-	35, // 57: strandline.wire.Call.live:type_name -> strandline.wire.Live
-	8,  // 58: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	5,  // 59: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	5,  // 60: strandline.wire.Reply.next_failed:type_name -> strandline.wire.Failure
-	7,  // 61: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	7,  // 62: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	46, // 63: strandline.wire.Whereabouts.tips:type_name -> strandline.wire.Tip
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	0,  // 36: strandline.wire.KeyOutcome.spent:type_name -> strandline.wire.Reason
+	19, // 37: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
+	5,  // 38: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
+	5,  // 39: strandline.wire.Verdict.failed_part:type_name -> strandline.wire.Failure
+	18, // 40: strandline.wire.Early.verdicts:type_name -> strandline.wire.Verdicts
+	27, // 41: strandline.wire.Early.entries:type_name -> strandline.wire.Entry
+	24, // 42: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
+	3,  // 43: strandline.wire.Follow.use:type_name -> strandline.wire.Follow.Use
+	27, // 44: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	31, // 45: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	7,  // 46: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	29, // 47: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
+	33, // 48: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
+	31, // 49: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
+	41, // 50: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	39, // 51: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	38, // 52: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	40, // 53: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	40, // 54: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	37, // 55: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
+	33, // 56: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
+	31, // 57: strandline.wire.Call.stamp:type_name -> strandline.wire.Stamp
+	35, // 58: strandline.wire.Call.live:type_name -> strandline.wire.Live
+	8,  // 59: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	5,  // 60: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	5,  // 61: strandline.wire.Reply.next_failed:type_name -> strandline.wire.Failure
+	7,  // 62: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	7,  // 63: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	46, // 64: strandline.wire.Whereabouts.tips:type_name -> strandline.wire.Tip
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_strandline_wire_messages_proto_init() }

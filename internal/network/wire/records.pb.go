@@ -1190,8 +1190,10 @@ type Session struct {
 	// Where its latest queued writes below the floor committed.
 	Positions *PositionRun `protobuf:"bytes,6,opt,name=positions,proto3" json:"positions,omitempty"`
 	// A device has a row of its own, with only these: the incarnation and the position of its latest queued write to commit.
-	LatestRun     uint64 `protobuf:"fixed64,7,opt,name=latest_run,json=latestRun,proto3" json:"latest_run,omitempty"`
-	LatestCommit  uint64 `protobuf:"varint,8,opt,name=latest_commit,json=latestCommit,proto3" json:"latest_commit,omitempty"`
+	LatestRun    uint64 `protobuf:"fixed64,7,opt,name=latest_run,json=latestRun,proto3" json:"latest_run,omitempty"`
+	LatestCommit uint64 `protobuf:"varint,8,opt,name=latest_commit,json=latestCommit,proto3" json:"latest_commit,omitempty"`
+	// If it is below level 4, that row also has a position that had committed before its next write was queued.
+	NextMadeAfter *uint64 `protobuf:"varint,9,opt,name=next_made_after,json=nextMadeAfter,proto3,oneof" json:"next_made_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1278,6 +1280,13 @@ func (x *Session) GetLatestRun() uint64 {
 func (x *Session) GetLatestCommit() uint64 {
 	if x != nil {
 		return x.LatestCommit
+	}
+	return 0
+}
+
+func (x *Session) GetNextMadeAfter() uint64 {
+	if x != nil && x.NextMadeAfter != nil {
+		return *x.NextMadeAfter
 	}
 	return 0
 }
@@ -1829,7 +1838,7 @@ const file_strandline_wire_records_proto_rawDesc = "" +
 	"\x06halted\x18\b \x01(\bR\x06halted\x12\x1c\n" +
 	"\toverruled\x18\t \x01(\bR\toverruled\x12\x18\n" +
 	"\aremoved\x18\n" +
-	" \x01(\bR\aremovedJ\x04\b\x02\x10\x03J\x04\b\a\x10\b\"\xa3\x02\n" +
+	" \x01(\bR\aremovedJ\x04\b\x02\x10\x03J\x04\b\a\x10\b\"\xe4\x02\n" +
 	"\aSession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x124\n" +
@@ -1839,7 +1848,9 @@ const file_strandline_wire_records_proto_rawDesc = "" +
 	"\tpositions\x18\x06 \x01(\v2\x1c.strandline.wire.PositionRunR\tpositions\x12\x1d\n" +
 	"\n" +
 	"latest_run\x18\a \x01(\x06R\tlatestRun\x12#\n" +
-	"\rlatest_commit\x18\b \x01(\x04R\flatestCommit\"9\n" +
+	"\rlatest_commit\x18\b \x01(\x04R\flatestCommit\x12+\n" +
+	"\x0fnext_made_after\x18\t \x01(\x04H\x00R\rnextMadeAfter\x88\x01\x01B\x12\n" +
+	"\x10_next_made_after\"9\n" +
 	"\vPositionRun\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05steps\x18\x02 \x03(\x12R\x05steps\"\x9a\x02\n" +
@@ -1955,6 +1966,7 @@ func file_strandline_wire_records_proto_init() {
 	}
 	file_strandline_wire_history_proto_init()
 	file_strandline_wire_messages_proto_init()
+	file_strandline_wire_records_proto_msgTypes[9].OneofWrappers = []any{}
 	file_strandline_wire_records_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
