@@ -3913,6 +3913,7 @@ type Call struct {
 	//	*Call_Progress
 	//	*Call_LogEnd
 	//	*Call_LogEntries
+	//	*Call_Removals
 	//	*Call_Close
 	//	*Call_WouldAdmit
 	//	*Call_RollCall
@@ -3925,6 +3926,8 @@ type Call struct {
 	Form uint32 `protobuf:"varint,15,opt,name=form,proto3" json:"form,omitempty"`
 	// With pages, results, an outline or a roll call: the history that they must be of.
 	History uint64 `protobuf:"fixed64,31,opt,name=history,proto3" json:"history,omitempty"`
+	// With progress, removals, pages or the log: a recovery key's word for a caller that may be no member.
+	Warrant *Signature `protobuf:"bytes,9,opt,name=warrant,proto3" json:"warrant,omitempty"`
 	// With a roll call: the claims that the caller knows, and so any that it has just made.
 	Claims []*Claim `protobuf:"bytes,41,rep,name=claims,proto3" json:"claims,omitempty"`
 	// With a roll call: the caller's.
@@ -4051,6 +4054,15 @@ func (x *Call) GetLogEntries() *LogAfter {
 	return nil
 }
 
+func (x *Call) GetRemovals() bool {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Removals); ok {
+			return x.Removals
+		}
+	}
+	return false
+}
+
 func (x *Call) GetClose() []byte {
 	if x != nil {
 		if x, ok := x.Request.(*Call_Close); ok {
@@ -4128,6 +4140,13 @@ func (x *Call) GetHistory() uint64 {
 	return 0
 }
 
+func (x *Call) GetWarrant() *Signature {
+	if x != nil {
+		return x.Warrant
+	}
+	return nil
+}
+
 func (x *Call) GetClaims() []*Claim {
 	if x != nil {
 		return x.Claims
@@ -4185,6 +4204,10 @@ type Call_LogEntries struct {
 	LogEntries *LogAfter `protobuf:"bytes,7,opt,name=log_entries,json=logEntries,proto3,oneof"` // the next entries, committed or not, for an admin who recovers the strand
 }
 
+type Call_Removals struct {
+	Removals bool `protobuf:"varint,8,opt,name=removals,proto3,oneof"` // whom do you know to be removed? The body of the reply is roster.Removals, as JSON
+}
+
 type Call_Close struct {
 	Close []byte `protobuf:"bytes,30,opt,name=close,proto3,oneof"` // a Close; the body of the reply is a CloseReply
 }
@@ -4228,6 +4251,8 @@ func (*Call_Progress) isCall_Request() {}
 func (*Call_LogEnd) isCall_Request() {}
 
 func (*Call_LogEntries) isCall_Request() {}
+
+func (*Call_Removals) isCall_Request() {}
 
 func (*Call_Close) isCall_Request() {}
 
@@ -5494,7 +5519,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1b\n" +
-	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xbd\x06\n" +
+	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\x91\a\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -5506,7 +5531,8 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\bprogress\x18\x05 \x01(\bH\x00R\bprogress\x124\n" +
 	"\alog_end\x18\x06 \x01(\v2\x19.strandline.wire.LogAfterH\x00R\x06logEnd\x12<\n" +
 	"\vlog_entries\x18\a \x01(\v2\x19.strandline.wire.LogAfterH\x00R\n" +
-	"logEntries\x12\x16\n" +
+	"logEntries\x12\x1c\n" +
+	"\bremovals\x18\b \x01(\bH\x00R\bremovals\x12\x16\n" +
 	"\x05close\x18\x1e \x01(\fH\x00R\x05close\x12!\n" +
 	"\vwould_admit\x18  \x01(\tH\x00R\n" +
 	"wouldAdmit\x12\x1d\n" +
@@ -5518,7 +5544,8 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"pool_table\x18Z \x01(\fH\x00R\tpoolTable\x12'\n" +
 	"\x0eshared_strands\x18[ \x01(\fH\x00R\rsharedStrands\x12\x12\n" +
 	"\x04form\x18\x0f \x01(\rR\x04form\x12\x18\n" +
-	"\ahistory\x18\x1f \x01(\x06R\ahistory\x12.\n" +
+	"\ahistory\x18\x1f \x01(\x06R\ahistory\x124\n" +
+	"\awarrant\x18\t \x01(\v2\x1a.strandline.wire.SignatureR\awarrant\x12.\n" +
 	"\x06claims\x18) \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12,\n" +
 	"\x05stamp\x18* \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12)\n" +
 	"\x04live\x18\x16 \x01(\v2\x15.strandline.wire.LiveR\x04liveB\t\n" +
@@ -5724,20 +5751,21 @@ var file_strandline_wire_messages_proto_depIdxs = []int32{
 	40, // 53: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
 	40, // 54: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
 	37, // 55: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
-	33, // 56: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
-	31, // 57: strandline.wire.Call.stamp:type_name -> strandline.wire.Stamp
-	35, // 58: strandline.wire.Call.live:type_name -> strandline.wire.Live
-	8,  // 59: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	5,  // 60: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	5,  // 61: strandline.wire.Reply.next_failed:type_name -> strandline.wire.Failure
-	7,  // 62: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	7,  // 63: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	46, // 64: strandline.wire.Whereabouts.tips:type_name -> strandline.wire.Tip
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	8,  // 56: strandline.wire.Call.warrant:type_name -> strandline.wire.Signature
+	33, // 57: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
+	31, // 58: strandline.wire.Call.stamp:type_name -> strandline.wire.Stamp
+	35, // 59: strandline.wire.Call.live:type_name -> strandline.wire.Live
+	8,  // 60: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	5,  // 61: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	5,  // 62: strandline.wire.Reply.next_failed:type_name -> strandline.wire.Failure
+	7,  // 63: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	7,  // 64: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	46, // 65: strandline.wire.Whereabouts.tips:type_name -> strandline.wire.Tip
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_strandline_wire_messages_proto_init() }
@@ -5779,6 +5807,7 @@ func file_strandline_wire_messages_proto_init() {
 		(*Call_Progress)(nil),
 		(*Call_LogEnd)(nil),
 		(*Call_LogEntries)(nil),
+		(*Call_Removals)(nil),
 		(*Call_Close)(nil),
 		(*Call_WouldAdmit)(nil),
 		(*Call_RollCall)(nil),
