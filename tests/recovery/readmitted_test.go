@@ -40,13 +40,7 @@ func TestADeviceThatAGivenUpRecoveryAdmittedAgainKeepsItsWritesInOrder(t *testin
 			w.apart.Clear()
 			later := must(phone.club().Await(ctx, queue()))
 			d.reboot(phone, with)
-			revived := must(phone.club().Await(ctx, first))
-			// With no copy, the fault still shows in some runs. See journal/bugs/readmitted-device-keeps-a-given-up-admission.md.
-			knownFault := noCopy && revived.State == strandline.Committed
-			if knownFault {
-				w.Log("known issue: with no copy, the revived write has committed after the later one")
-			}
-			if later.State != strandline.Committed || revived.State != strandline.Rejected && !knownFault {
+			if revived := must(phone.club().Await(ctx, first)); later.State != strandline.Committed || revived.State != strandline.Rejected {
 				w.Errorf("no copy: %v: the later write is %+v, and the revived one %+v", noCopy, later, revived)
 			}
 			w.shows(admin, "SELECT DISTINCT payer FROM payments", "[["+member+"]]")

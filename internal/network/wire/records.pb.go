@@ -695,6 +695,8 @@ type Membership struct {
 	EraseCopy bool `protobuf:"varint,51,opt,name=erase_copy,json=eraseCopy,proto3" json:"erase_copy,omitempty"`
 	// What such a device knows of the roster, as JSON. It is fetched again if it can't be read.
 	Outline []byte `protobuf:"bytes,52,opt,name=outline,proto3" json:"outline,omitempty"`
+	// The history whose voter gave that outline.
+	OutlineHistory uint64 `protobuf:"varint,53,opt,name=outline_history,json=outlineHistory,proto3" json:"outline_history,omitempty"`
 	// The id of the recovery key by which the device joins, until the device that made that has been removed.
 	Replacing string `protobuf:"bytes,70,opt,name=replacing,proto3" json:"replacing,omitempty"`
 	// How much of the unfinished copy has come over metered networks. After a crash it is rounded up.
@@ -1048,6 +1050,13 @@ func (x *Membership) GetOutline() []byte {
 		return x.Outline
 	}
 	return nil
+}
+
+func (x *Membership) GetOutlineHistory() uint64 {
+	if x != nil {
+		return x.OutlineHistory
+	}
+	return 0
 }
 
 func (x *Membership) GetReplacing() string {
@@ -1768,7 +1777,7 @@ const file_strandline_wire_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\x87\r\n" +
+	"\x04KEPT\x10\x02\"\xb0\r\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1825,7 +1834,8 @@ const file_strandline_wire_records_proto_rawDesc = "" +
 	"\ano_copy\x182 \x01(\bR\x06noCopy\x12\x1d\n" +
 	"\n" +
 	"erase_copy\x183 \x01(\bR\teraseCopy\x12\x18\n" +
-	"\aoutline\x184 \x01(\fR\aoutline\x12\x1c\n" +
+	"\aoutline\x184 \x01(\fR\aoutline\x12'\n" +
+	"\x0foutline_history\x185 \x01(\x04R\x0eoutlineHistory\x12\x1c\n" +
 	"\treplacing\x18F \x01(\tR\treplacing\x12#\n" +
 	"\rmetered_bytes\x18Z \x01(\x03R\fmeteredBytes\x12\x1a\n" +
 	"\bwatchers\x18[ \x03(\fR\bwatchers\"\x99\x02\n" +

@@ -6,6 +6,7 @@ import (
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/state/member"
+	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -24,12 +25,25 @@ func PutMembership(batch *store.Batch, id ids.Strand, m *wire.Membership) {
 // JoinedAgain returns the device's entry in the roster, if that is of a later membership than the one that it has recorded.
 // Its folder has then been restored from before it was removed.
 func (s *Strand) JoinedAgain() (me roster.Device, ok bool) {
-	state, m := s.KnownState(), s.Membership()
-	if state.Roster == nil || m.GetJoinedAt() == 0 || !m.GetNoCopy() && (!state.Usable() || !s.Verified() || state.History() != s.History()) {
+	m := s.Membership()
+	r := s.rosterOf(m)
+	if r == nil || m.GetJoinedAt() == 0 {
 		return me, false
 	}
-	me = state.Roster.Devices[s.Device.Self]
+	me = r.Devices[s.Device.Self]
 	return me, !me.Removed && me.Since > m.GetJoinedAt()
+}
+
+// rosterOf returns the roster of a membership's own history, or nil if the device has yet to learn it.
+func (s *Strand) rosterOf(m *wire.Membership) *roster.Roster {
+	history, state := council.History(m.GetCouncil()), s.Replica.State()
+	switch {
+	case m.GetNoCopy():
+		return s.OutlineOf(history)
+	case state.Usable() && s.Verified() && state.History() == history:
+		return state.Roster
+	}
+	return nil
 }
 
 // keeper is the [member.Keeper] of a device that has a replica, even an empty one.

@@ -31,11 +31,10 @@ type Strand struct {
 	Log     *slog.Logger
 	Courier *courier.Courier
 
-	hooks  Hooks
-	keeper Keeper
-	record record
-	// outline is the part of the roster that a device with no copy knows.
-	outline    atomic.Pointer[roster.Roster]
+	hooks      Hooks
+	keeper     Keeper
+	record     record
+	outline    atomic.Pointer[outline]
 	outlinedAt atomic.Int64 // in Unix seconds
 	probing    atomic.Bool
 	tasks      loop.Owner
@@ -72,7 +71,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, hooks Hooks, keeper Keep
 	s.record.saving = task.NewLongLock()
 	s.record.current.Store(m)
 	if r, err := roster.FromOutline(m.GetOutline()); err == nil { // otherwise it is fetched again
-		s.outline.Store(r)
+		s.outline.Store(&outline{r, m.GetOutlineHistory()})
 	}
 	s.Courier = courier.New(courier.Options{
 		Paths: d.Network, Now: d.Now, Mismatch: s.mismatch, MayWrite: s.mayWrite, Panicked: s.Panicked,
@@ -121,27 +120,6 @@ func (s *Strand) Chore(running *atomic.Bool, fn func(context.Context) error) {
 			s.Log.Debug("trying again", "after", err)
 		}
 	})
-}
-
-// Outline returns the part of the roster that a device with no copy knows, or nil.
-func (s *Strand) Outline() *roster.Roster { return s.outline.Load() }
-
-// SetOutline replaces it.
-func (s *Strand) SetOutline(r *roster.Roster) {
-	s.outline.Store(r)
-	s.Changed()
-	s.Advanced().Broadcast()
-}
-
-// outlineLasts is how long a device goes on using the strand before it renews its outline.
-const outlineLasts = 10 * time.Minute
-
-// NoteOutlineCurrent says that a voter has just sent the outline, or said that it has not changed.
-func (s *Strand) NoteOutlineCurrent() { s.outlinedAt.Store(time.Now().Unix()) }
-
-// OutlineIsOld reports whether the device goes by an outline that is due to be renewed.
-func (s *Strand) OutlineIsOld() bool {
-	return s.KeepsNoCopy() && s.Outline() != nil && time.Since(time.Unix(s.outlinedAt.Load(), 0)) >= outlineLasts
 }
 
 // KnownRoster is the replica's roster, or the outline until the device has a copy. It may be nil.

@@ -41,6 +41,7 @@ func (s *Strand) DropCopy(ctx context.Context) error {
 	if err := s.announceDrop(ctx); err != nil {
 		return err
 	}
+	history := s.local.History()
 	_, encoded, err := s.remote.AskOutline(ctx, false)
 	if err != nil {
 		return err
@@ -53,7 +54,8 @@ func (s *Strand) DropCopy(ctx context.Context) error {
 		return err
 	}
 	return s.local.Remember(func(m *wire.Membership) {
-		m.NoCopy, m.EraseCopy, m.Outline, m.Link = true, true, encoded, ""
+		m.NoCopy, m.EraseCopy, m.Link = true, true, ""
+		m.Outline, m.OutlineHistory = encoded, history
 	})
 }
 

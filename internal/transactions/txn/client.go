@@ -37,8 +37,6 @@ var errUnready error = failure.New(failure.Overloaded, "the storage members that
 // RemoteClient has SQL run on the voters, and keeps the outline of a device that has no copy. It is safe for concurrent use.
 type RemoteClient struct {
 	*member.Strand
-	// outlined is the history that the outline was fetched from.
-	outlined atomic.Uint64
 	renewing atomic.Bool
 	dating   atomic.Bool
 	heard    func(position uint64)

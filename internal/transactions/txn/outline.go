@@ -43,7 +43,7 @@ func (c *RemoteClient) RenewOutline(ctx context.Context) error {
 		return err
 	}
 	err = c.RememberWithin(ctx, func(m *wire.Membership) {
-		if m.Outline, m.Link = encoded, ""; slices.Equal(m.GetRelays(), relays) { // or the leader has named a later list meanwhile
+		if m.Outline, m.OutlineHistory, m.Link = encoded, history, ""; slices.Equal(m.GetRelays(), relays) { // or the leader has named a later list meanwhile
 			m.SetRelays(r.Relays)
 		}
 		if me := r.Devices[c.Device.Self]; history == council.History(m.GetCouncil()) {
@@ -51,8 +51,7 @@ func (c *RemoteClient) RenewOutline(ctx context.Context) error {
 		}
 	})
 	c.NoteOutlineCurrent()
-	c.outlined.Store(history)
-	c.SetOutline(r)
+	c.SetOutline(r, history)
 	return err
 }
 
@@ -61,7 +60,7 @@ func (c *RemoteClient) RenewOutlineIfOld() {
 	if !c.KeepsNoCopy() || c.Outline() == nil {
 		return
 	}
-	current := c.outlined.Load() == c.History()
+	current := c.OutlineOf(c.History()) != nil
 	for _, answer := range c.Courier.Vouched() {
 		current = current && !c.lacksRestore(answer.GetRestoredAt())
 	}
