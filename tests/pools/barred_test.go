@@ -9,7 +9,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -98,6 +101,35 @@ func TestTheLastReleaseReadsAndMakesBarsAsThisOneDoes(t *testing.T) {
 			w.Error("it would take the lifted bar for a bar")
 		}
 		host.asTheLastRelease(key, []byte{1})
+		if barred := must(host.Guests(w.Context())).Barred; len(barred) != 1 {
+			w.Error("it has barred", barred)
+		}
+	})
+}
+
+// A host that has left deletes the guest by itself, so the eviction must be on its disk before it asks to leave.
+func TestAGuestIsBarredThoughItsHostCrashesAsItLeaves(t *testing.T) {
+	inPool(t, unnamed(4), func(w *world) {
+		w.found(1)
+		host, fellow := w.holders("s0")[0], w.holders("s0")[1]
+		w.within(replaceAfter, "the hosts vote", w.whole)
+		ctx, cancel := context.WithCancel(w.Context())
+		evicting := make(chan error)
+		go func() { evicting <- errOf(host.Evict(ctx, "s0")) }()
+		for s := must(node.Unwrap(fellow.Node).Strand("s0")); !must(s.Roster()).HasRemoved(must(ids.ParseDevice(host.id))); {
+			time.Sleep(time.Millisecond)
+		}
+		synctest.Wait()
+		atCrash := vfs.NewMem()
+		must(vfs.Clone(host.config.FS, atCrash, "/data", "/data"))
+		mend := host.cutOff() // nothing that it does after the crash may be seen
+		cancel()
+		<-evicting
+		host.stop()
+		mend()
+		host.config.FS = atCrash
+		host.start()
+		w.within(10*replaceAfter, "the guest has gone", func() bool { return len(host.guests()) == 0 })
 		if barred := must(host.Guests(w.Context())).Barred; len(barred) != 1 {
 			w.Error("it has barred", barred)
 		}

@@ -84,7 +84,6 @@ func (w *world) outvoted(s *strandline.Strand, wrong, stopped *machine, wrongBy 
 			return must(node.Unwrap(m.Node).Strand("s0")).Status().Position < commit
 		})
 	})
-	time.Sleep(5 * time.Second)
 	stopped.stop()
 	time.Sleep(10 * time.Minute)
 }
