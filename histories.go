@@ -43,7 +43,8 @@ func (s *Strand) Histories(ctx context.Context) ([]History, error) {
 // Choose is an admin's word on which of the [Strand.Histories] goes on. The other's commits are abandoned, and each device
 // that holds them saves a copy. The first choice is final, and repeating it does no harm.
 //
-// If only the other has removed some devices without storage, it fails with [ErrInvalid], and names them for [Strand.ChooseWith].
+// If only the other has removed some devices, it fails with [ErrInvalid], and names them for [Strand.ChooseWith].
+// It fails so too if it can't read whom the other has removed.
 func (s *Strand) Choose(ctx context.Context, history string) error {
 	return s.ChooseWith(ctx, history, ChooseOptions{})
 }
@@ -62,7 +63,7 @@ type ChooseOptions struct {
 	RecoveryKey string `json:"recovery_key,omitempty"`
 	// Remove names members or devices that the old history removes as it reopens. In the recovered one, use [Strand.Remove] first.
 	Remove []string `json:"remove,omitempty"`
-	// Readmit lets any others stay that only the other history has removed.
+	// Readmit lets any others stay that only the other history has removed, even if its members can't be read.
 	Readmit bool `json:"readmit,omitempty"`
 }
 

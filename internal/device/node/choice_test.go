@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -46,6 +47,20 @@ func (d *device) histories() []strand.History {
 func (d *device) choose(side int) {
 	d.Helper()
 	d.must(d.strand().Choose(d.Context(), nil, d.histories()[side].Name))
+}
+
+// chooseReadmitting is a choice that must first stop for a word on the other history's removals.
+func (d *device) chooseReadmitting(side int) {
+	d.Helper()
+	name := d.histories()[side].Name
+	if err := d.strand().Choose(d.Context(), nil, name); !asksForReadmit(err) {
+		d.Fatal("the choice with no word on removals gave", err)
+	}
+	d.must(d.strand().ChooseWith(d.Context(), arbiter.Chooser{Readmit: true}, name))
+}
+
+func asksForReadmit(err error) bool {
+	return errors.Is(err, failure.Invalid) && strings.Contains(err.Error(), "--readmit")
 }
 
 // returnTo has the user open the address of a history that the device has left. That history may have removed it.

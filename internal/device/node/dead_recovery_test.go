@@ -68,7 +68,7 @@ func TestAStrandThatHasGoneOnIsNotAbandonedForADeadRecovery(t *testing.T) {
 				if dead := founder.histories()[recoveredSide]; dead.Problem == "" {
 					c.Errorf("the dead recovery is shown as %+v", dead)
 				}
-				founder.choose(oldSide)
+				founder.chooseReadmitting(oldSide)
 				follower.haltsAndReturnsTo(voter)
 				c.converge(1000, voter, founder, follower)
 				if len(voter.abandoned()) != 0 || len(follower.abandoned()) != 1 {

@@ -221,7 +221,11 @@ func TestHostsThatARecoveryHasRemovedKeepTheirLaterCommits(t *testing.T) {
 				time.Sleep(time.Hour)
 				phone.isFrozen(1)
 
-				admin.choose(keeps)
+				if keeps == oldSide {
+					admin.chooseReadmitting(keeps)
+				} else {
+					admin.choose(keeps)
+				}
 				time.Sleep(2 * timing.OutageRetry)
 				admin.awaitFresh(int64(1 - keeps))
 				phone.awaitFresh(int64(1 - keeps))

@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/invite"
 )
@@ -19,7 +20,11 @@ import (
 // chooseOldWithoutClosing demands that the choice commits, and says that the recovered history is still open.
 func (d *device) chooseOldWithoutClosing(key ed25519.PrivateKey, name string) {
 	d.Helper()
-	if err := d.strand().Choose(d.Context(), key, name); !errors.Is(err, failure.UnknownOutcome) || !strings.Contains(err.Error(), "not closed yet") {
+	err := d.strand().Choose(d.Context(), key, name)
+	if asksForReadmit(err) { // what can't be closed can seldom be read
+		err = d.strand().ChooseWith(d.Context(), arbiter.Chooser{RecoveryKey: key, Readmit: true}, name)
+	}
+	if !errors.Is(err, failure.UnknownOutcome) || !strings.Contains(err.Error(), "not closed yet") {
 		d.Fatal("the choice gave", err)
 	}
 }

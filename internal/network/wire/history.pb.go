@@ -370,7 +370,9 @@ type Closure struct {
 	// The recovery holds every commit of the history.
 	Lossless bool `protobuf:"varint,3,opt,name=lossless,proto3" json:"lossless,omitempty"`
 	// The latest choices to keep this history, or one that it descends from.
-	Kept          []*Choice `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`
+	Kept []*Choice `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`
+	// The members and devices that a choice has removed, and that still have a seat. From level 4.
+	Leaving       []string `protobuf:"bytes,5,rep,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +435,13 @@ func (x *Closure) GetKept() []*Choice {
 	return nil
 }
 
+func (x *Closure) GetLeaving() []string {
+	if x != nil {
+		return x.Leaving
+	}
+	return nil
+}
+
 var File_strandline_wire_history_proto protoreflect.FileDescriptor
 
 const file_strandline_wire_history_proto_rawDesc = "" +
@@ -462,12 +471,13 @@ const file_strandline_wire_history_proto_rawDesc = "" +
 	"\arefusal\x18\x06 \x01(\v2\x18.strandline.wire.FailureR\arefusal\x12\x1d\n" +
 	"\n" +
 	"knew_later\x18\a \x01(\bR\tknewLater\x12\x1b\n" +
-	"\twent_back\x18\b \x01(\bR\bwentBack\"\xb1\x01\n" +
+	"\twent_back\x18\b \x01(\bR\bwentBack\"\xcb\x01\n" +
 	"\aClosure\x12/\n" +
 	"\x06ruling\x18\x01 \x01(\x0e2\x17.strandline.wire.RulingR\x06ruling\x12,\n" +
 	"\x05cause\x18\x02 \x01(\v2\x16.strandline.wire.CloseR\x05cause\x12\x1a\n" +
 	"\blossless\x18\x03 \x01(\bR\blossless\x12+\n" +
-	"\x04kept\x18\x04 \x03(\v2\x17.strandline.wire.ChoiceR\x04kept*Y\n" +
+	"\x04kept\x18\x04 \x03(\v2\x17.strandline.wire.ChoiceR\x04kept\x12\x18\n" +
+	"\aleaving\x18\x05 \x03(\tR\aleaving*Y\n" +
 	"\x06Ruling\x12\x14\n" +
 	"\x10RULING_UNDECIDED\x10\x00\x12\x11\n" +
 	"\rRULING_CLOSED\x10\x01\x12\x11\n" +

@@ -1,15 +1,16 @@
 package arbiter
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/council"
@@ -25,7 +26,7 @@ const maxRemoved = 200
 
 // reviewRemovals fails unless the chooser has decided on each device that only the losing history has removed, and
 // returns the ids of the members and devices that the choice is to remove. old is a hearing of the frozen history.
-func (a *Arbiter) reviewRemovals(ctx context.Context, by Chooser, fork *wire.Notice, old hearing, keepOld bool) (remove []string, _ error) {
+func (a *Arbiter) reviewRemovals(ctx context.Context, by Chooser, fork *wire.Notice, old hearing, keepOld bool) ([]string, error) {
 	if by.Readmit && len(by.Remove) == 0 {
 		return nil, nil
 	}
@@ -36,46 +37,59 @@ func (a *Arbiter) reviewRemovals(ctx context.Context, by Chooser, fork *wire.Not
 	if asking.Wait(); !keepOld {
 		winner, loser = loser, winner
 	}
-	if winner == nil && len(by.Remove) > 0 {
-		return nil, failure.New(failure.NoQuorum, "nothing was chosen, since that history's members can't be read from this device")
-	} else if winner == nil {
+	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	decided := map[string]bool{}
-	for _, who := range by.Remove {
-		id, err := winner.RemovableByChoice(who)
-		if err != nil {
-			return nil, err
-		} else if id != "" {
-			decided[id], remove = true, append(remove, id)
-		}
+	removed, err := removable(winner, by.Remove, keepOld)
+	if err != nil || by.Readmit {
+		return removed.IDs(), err
 	}
-	const removeFirst = "run `strandline remove` on a device that is on that history, and then choose"
-	switch {
-	case len(remove) > 0 && !keepOld:
+	return removed.IDs(), checkDecided(winner, loser, removed, keepOld)
+}
+
+const removeFirst = "run `strandline remove` on a device that is on that history, and then choose"
+
+// removable returns whom a choice is to remove from the history that wins, whose roster may be nil.
+func removable(winner *roster.Roster, names []string, isOld bool) (roster.Targets, error) {
+	if len(names) == 0 {
+		return nil, nil
+	} else if winner == nil {
+		return nil, failure.New(failure.NoQuorum, "nothing was chosen, since that history's members can't be read from this device")
+	}
+	switch targets, err := winner.RemovableByChoice(names); {
+	case err != nil:
+		return nil, failure.New(failure.From(err).Code, "nothing was chosen: %v", err)
+	case len(targets) > 0 && !isOld:
 		return nil, failure.New(failure.Invalid, "nothing was chosen. The recovered history takes removals already: "+removeFirst)
-	case len(remove) > maxRemoved:
+	case len(targets) > maxRemoved:
 		return nil, failure.New(failure.TooLarge, "a choice can remove at most %d members or devices: remove the rest afterwards, and add --readmit", maxRemoved)
-	case len(remove) > 0 && winner.Level < level.Strict:
-		return nil, failure.New(failure.UpgradeRequired, "nothing was chosen, since that history's storage can't remove anyone with a choice until it is upgraded")
+	default:
+		return targets, nil
 	}
-	// Storage is left out: a recovery usually removes the old storage, which the old history can't do without.
-	undecided := winner.Active(func(d roster.Device) bool {
-		return loser.HasRemoved(d.ID) && !d.Storage && !decided[d.ID.String()] && !decided[d.Member]
-	})
-	if by.Readmit || len(undecided) == 0 {
-		return remove, context.Cause(ctx)
-	}
-	var names []string
-	for _, d := range undecided {
-		names = append(names, winner.Describe(d.ID))
-	}
+}
+
+// checkDecided fails unless each device that the loser has removed is known to stay out. A roster that can't be read is nil, and shows nothing.
+func checkDecided(winner, loser *roster.Roster, removed roster.Targets, keepOld bool) error {
 	advice := removeFirst
 	if keepOld {
 		advice = "add --remove WHO for each member or device"
 	}
-	return nil, failure.New(failure.Invalid, "nothing was chosen, since only the other history has removed some devices. To keep them out, %s. "+
-		"If that was a mistake or a thief's doing, add --readmit. They are %s", advice, strings.Join(names, ", "))
+	if loser == nil {
+		return failure.New(failure.Invalid, "nothing was chosen, since the other history's members can't be read from this device, and it may have removed some. "+
+			"Bring its storage online, or choose on a device that it knows. If you can't, ask its admins whom they removed, %s, and add --readmit", advice)
+	}
+	var names []string
+	for id := range loser.Devices {
+		if loser.HasRemoved(id) && (winner == nil || winner.Admits(id) && !removed.Has(winner.Devices[id]) && !winner.IsLeaving(winner.Devices[id])) {
+			names = append(names, cmp.Or(winner, loser).Describe(id))
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	slices.Sort(names)
+	return failure.New(failure.Invalid, "nothing was chosen, since the other history has removed some devices that this one may not have. To keep them out, %s. "+
+		"If that was a mistake or a thief's doing, or this history needs them as its storage, add --readmit. They are %s", advice, strings.Join(names, ", "))
 }
 
 // checkRemoved follows a choice, and so asks the history that goes on. If that had been chosen already, nobody was removed with it.
@@ -83,18 +97,20 @@ func (a *Arbiter) checkRemoved(ctx context.Context, names []string) error {
 	if len(names) == 0 {
 		return nil
 	}
-	r := a.rosterOf(ctx, a.find(ctx, a.Voters.Voters()))
-	if r == nil {
-		return failure.New(failure.UnknownOutcome, "the choice stands, but its storage doesn't say who its members are: repeat it, or see `strandline members`")
+	began := time.Now()
+	for tries := 1; ; tries++ {
+		r := a.rosterOf(ctx, a.find(ctx, a.Voters.Voters()))
+		if r != nil && len(r.Leaving()) == 0 {
+			if left := slices.DeleteFunc(slices.Clone(names), r.HasGone); len(left) > 0 {
+				return failure.New(failure.Invalid, "the choice stands, but had been made already, without removing %s: run `strandline remove`", strings.Join(left, ", "))
+			}
+			return nil
+		}
+		if time.Since(began) > HearingTime || !task.Sleep(ctx, task.Backoff(tries, timing.FirstRetry, time.Second)) {
+			return failure.New(failure.UnknownOutcome, "the choice stands, but its storage has yet to say that the removals are done. "+
+				"It takes no writes until they are: repeat the choice, or see `strandline members`")
+		}
 	}
-	left := slices.DeleteFunc(slices.Clone(names), func(who string) bool {
-		id, err := r.RemovableByChoice(who)
-		return id == "" && err == nil || errors.Is(err, failure.NotFound) // a name goes with its member
-	})
-	if len(left) > 0 {
-		return failure.New(failure.Invalid, "the choice stands, but had been made already, without removing %s: run `strandline remove`", strings.Join(left, ", "))
-	}
-	return nil
 }
 
 // rosterOf returns a fresh roster from a hearing's voters, or nil if they have no majority or don't know this device.

@@ -36,6 +36,7 @@ type steward struct {
 	// running says which tasks are being performed.
 	running     [role.Tasks]atomic.Bool
 	handingOver atomic.Bool
+	removing    atomic.Bool
 	// aliased says that this run has recorded the strand's name here, which the replica may not show yet.
 	aliasing, aliased atomic.Bool
 
@@ -63,6 +64,9 @@ func (s *steward) adjust() {
 	}
 	if s.owesCopyReport() {
 		s.Chore(&s.reportingCopy, s.reportCopy)
+	}
+	if s.mayFinishRemovals(s.Replica.State()) {
+		s.Chore(&s.removing, s.finishRemovals)
 	}
 	s.MendArchiveSoon()
 	s.EraseArchiveSoon()

@@ -58,36 +58,6 @@ func removesByChoice(cause *wire.Close) bool {
 	return cause.GetRecovery() != nil && cause.GetChoice().GetKeepOld() && len(cause.GetChoice().GetRemove()) > 0
 }
 
-// RemovableByChoice returns the id by which a choice can remove a member or device, or "" if that is gone already.
-func (r *Roster) RemovableByChoice(who string) (string, error) {
-	t, err := r.Find(who)
-	switch {
-	case err != nil || r.gone(t):
-		return "", err
-	case len(r.Active(func(d Device) bool { return t.has(d) && d.Storage })) > 0:
-		return "", failure.New(failure.Invalid, "%s has storage there, so it can be removed only after the choice", who)
-	case t.Device.IsZero():
-		return t.Member, r.keepsAnAdmin(t)
-	}
-	return t.Device.String(), r.keepsAnAdmin(t)
-}
-
-func (c *change) removeByChoice(choice *wire.Choice) error {
-	if len(choice.GetRemove()) > 0 && !slices.ContainsFunc(council.Removers(c.Strand, choice), c.MayRecover) {
-		return failure.New(failure.Forbidden, "no admin has signed the choice's removals")
-	}
-	for _, who := range choice.GetRemove() {
-		id, err := c.RemovableByChoice(who)
-		if t, _ := c.Find(id); err == nil && id != "" {
-			err = cmp.Or(c.release(t), c.expel(t))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 var (
 	errFrozen = failure.New(failure.Frozen, "the strand is frozen, since an admin has recovered it without some commits that its storage holds. "+
 		"Reads work, and queued writes wait. An admin sees the difference with `strandline histories`, and says which goes on with `strandline choose`")
@@ -121,14 +91,19 @@ func (r *Roster) Closed() error {
 // ShutTo is Shut for a transaction, whose op is nil if it is SQL. What the voters need to keep their quorum still commits.
 func (r *Roster) ShutTo(op []byte) error {
 	reason := r.Shut()
-	if reason == nil {
+	if reason == nil && len(r.Leaving()) == 0 {
 		return nil
 	}
-	m, err := decode(op)
-	if err == nil && (m.GetClose() != nil || m.GetTakeSeat() != 0 || m.GetReplaceRelay() != nil) {
+	m, _ := decode(op) // SQL decodes as no change
+	switch {
+	case m.GetClose() != nil || m.GetTakeSeat() != 0 || m.GetReplaceRelay() != nil:
+		return nil
+	case reason != nil:
+		return reason
+	case m.GetUnseat() != "" || m.GetRemove() != "": // a dead voter may be what the leavers wait for
 		return nil
 	}
-	return reason
+	return errLeaving
 }
 
 // ChoiceAgainst returns the choice by which an admin has turned a recovered history down, or nil.
@@ -246,10 +221,10 @@ func (c *change) choose(voters *wire.Council, cause *wire.Close) error {
 	}
 }
 
-// setClosure replaces the closure, but for the earlier choices.
+// setClosure replaces the closure, but for the earlier choices and their removals.
 func (c *change) setClosure(next *wire.Closure) error {
 	kept := slices.Concat(c.Closure.GetKept(), next.GetKept())
-	next.Kept = kept[max(len(kept)-maxKept, 0):]
+	next.Kept, next.Leaving = kept[max(len(kept)-maxKept, 0):], c.Leaving()
 	c.Closure = next
 	return c.saveSettings(c.db)
 }

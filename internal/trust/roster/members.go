@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"maps"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -206,17 +207,24 @@ func (c *change) grantMember(member, role string, can caps.Set) error {
 
 // keepsAnAdmin checks that, without t, some device can still act as an admin.
 func (r *Roster) keepsAnAdmin(without Target) error {
-	if len(r.Active(func(d Device) bool { return !without.has(d) && r.Members[d.Member].Caps.Has(caps.Admin) })) == 0 {
-		return failure.New(failure.Forbidden, "that would leave the strand with no admin: grant admin to another member first")
+	if len(r.Active(func(d Device) bool {
+		return !without.has(d) && !r.IsLeaving(d) && r.Members[d.Member].Caps.Has(caps.Admin)
+	})) == 0 {
+		return errNoAdmin
 	}
 	return nil
 }
+
+var errNoAdmin = failure.New(failure.Forbidden, "that would leave the strand with no admin: grant admin to another member first")
 
 // removable resolves who, and checks that the actor may remove it.
 func (c *change) removable(who string) (Target, error) {
 	t, err := c.Find(cmp.Or(who, c.member))
 	switch {
 	case err != nil:
+	case c.IsLeaving(c.Devices[c.Actor]):
+		err = failure.New(failure.Forbidden, "this device is being removed from the strand")
+	case slices.Contains(c.Leaving(), t.id()): // an admin has decided that already
 	case t.Member != c.member:
 		err = need(c.holds, caps.Admin, "removing another member or their device")
 	case !t.Device.IsZero() && t.Device != c.Actor:
@@ -241,7 +249,10 @@ func (c *change) remove(who string) error {
 	if err := c.release(t); err != nil || c.gone(t) {
 		return err
 	}
-	return c.expel(t)
+	if err := c.expel(t); err != nil {
+		return err
+	}
+	return c.setLeaving(c.Leaving())
 }
 
 func (c *change) expel(t Target) error {

@@ -136,7 +136,7 @@ func (c *change) dismiss(host []byte) error {
 	case c.votes(id) && len(voters) < pool.Replicas:
 		return failure.New(failure.Overloaded, "no other host has taken the place of %s yet", id.Short())
 	default:
-		return c.takeStorage(t)
+		return c.takeStorage(t.has)
 	}
 }
 

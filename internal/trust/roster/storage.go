@@ -59,13 +59,13 @@ func (c *change) retire(m *rosterpb.Retire) error {
 }
 
 // dropStorage is takeStorage for anyone but a pool, which must not undo it.
-func (c *change) dropStorage(t Target) error { return cmp.Or(c.release(t), c.takeStorage(t)) }
+func (c *change) dropStorage(t Target) error { return cmp.Or(c.release(t), c.takeStorage(t.has)) }
 
-// takeStorage takes storage from t's devices, provided that another device is there to keep the strand.
-func (c *change) takeStorage(t Target) error {
-	leaving := c.Active(func(d Device) bool { return d.Storage && t.has(d) })
-	staying := c.Active(func(d Device) bool { return d.Storage && !t.has(d) })
-	if t.has(c.Devices[c.defaultStorage]) {
+// takeStorage takes storage from some devices, provided that another is there to keep the strand.
+func (c *change) takeStorage(isMeant func(Device) bool) error {
+	leaving := c.Active(func(d Device) bool { return d.Storage && isMeant(d) })
+	staying := c.Active(func(d Device) bool { return d.Storage && !isMeant(d) })
+	if isMeant(c.Devices[c.defaultStorage]) {
 		if err := c.chooseStorage(c.defaultStorage); err != nil {
 			return err
 		}
@@ -161,7 +161,7 @@ func (r *Roster) MayRecover(authority ids.Device) bool {
 // MayRecoverFrom is [Roster.MayRecover] for a recovery that went on from a log index. A right that was given since, or given
 // back, doesn't count, or it would bring to life a recovery that had been made without it.
 func (r *Roster) MayRecoverFrom(authority ids.Device, index uint64) bool {
-	if member, holds, _ := r.Authority(authority); holds.Has(caps.Admin) { // a stranger holds nothing
+	if member, holds, _ := r.Authority(authority); holds.Has(caps.Admin) && !r.IsLeaving(r.Devices[authority]) { // a stranger holds nothing
 		return max(r.promoted[member], r.Devices[authority].LogFrom) < index
 	}
 	secret := invite.SecretOf(authority[:])
@@ -177,7 +177,7 @@ func Recover(s programs.System, survivor, authority ids.Device, seat uint64) err
 	if _, _, err := r.Authority(survivor); err != nil {
 		return err
 	}
-	if !r.MayRecover(authority) {
+	if !r.MayRecover(authority) || r.IsLeaving(r.Devices[survivor]) {
 		return failure.New(failure.Forbidden, "recovering a strand needs the admin capability, or a recovery key")
 	}
 	c := &change{Roster: r, db: s}
@@ -187,8 +187,8 @@ func Recover(s programs.System, survivor, authority ids.Device, seat uint64) err
 		}
 	}
 	c.defaultStorage, c.hasStoodIn = survivor, false
-	c.rotateDiscoveryKey()                               // a device whose admission is lost has the newest, and can't be removed
-	c.Closure = &wire.Closure{Kept: r.Closure.GetKept()} // the new history takes writes, whatever became of the old
+	c.rotateDiscoveryKey()                                                     // a device whose admission is lost has the newest, and can't be removed
+	c.Closure = &wire.Closure{Kept: r.Closure.GetKept(), Leaving: r.Leaving()} // the new history takes writes, whatever became of the old
 	return cmp.Or(c.saveSettings(s), c.setStorage(survivor, seat))
 }
 

@@ -1,0 +1,31 @@
+package strand
+
+import (
+	"context"
+	"slices"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// mayFinishRemovals reports whether this device is a voter, and those that a choice of history has removed no longer are.
+// Every voter tries, since the chooser may be gone by then.
+func (s *steward) mayFinishRemovals(state *replica.State) bool {
+	r := state.Roster
+	return len(r.Leaving()) > 0 && r.Shut() == nil && s.seat.Occupied() &&
+		!slices.ContainsFunc(council.Devices(state.Council()), func(d ids.Device) bool { return r.IsLeaving(r.Devices[d]) })
+}
+
+func (s *steward) finishRemovals(ctx context.Context) error {
+	state := s.Replica.State()
+	if !state.Usable() || !s.mayFinishRemovals(state) {
+		return nil
+	}
+	receipt, err := s.submitter.Submit(ctx, Request{Op: roster.Remove(state.Roster.Leaving()[0]), Harmless: true})
+	if err != nil {
+		return err
+	}
+	return s.reader.WaitApplied(ctx, receipt.Index)
+}
