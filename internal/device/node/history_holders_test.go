@@ -238,18 +238,20 @@ func TestTheLastHolderOfAStretchOfHistoryKeepsItsStorage(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/removal-takes-unfetched-history.md.
 func TestTwoRemovalsAtOnceLeaveAHolderOfAllTheHistory(t *testing.T) {
 	run(t, 3, 0, func(c *cluster) {
-		admin, _, _ := c.returnWithGap()
+		admin, _, start := c.returnWithGap()
 		var removing sync.WaitGroup
-		for _, d := range c.devices[:2] {
-			removing.Go(func() {
-				if err := admin.op(roster.Unseat(d.id.String())); err != nil {
-					c.Error("the fault is gone: have this test demand that, and take the fault out of the manual", err)
-				}
-			})
+		var errs [2]error
+		for i, d := range c.devices[:2] {
+			removing.Go(func() { errs[i] = admin.op(roster.Unseat(d.id.String())) })
 		}
 		removing.Wait()
+		gone := slices.Index(errs[:], nil)
+		if gone < 0 || !errors.Is(errs[1-gone], failure.Overloaded) {
+			c.Fatal("the removals gave", errs)
+		}
+		time.Sleep(time.Minute)
+		admin.wantHistoryWithout(c.devices[gone], start)
 	})
 }

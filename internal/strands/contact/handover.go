@@ -2,6 +2,7 @@ package contact
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -17,29 +18,46 @@ import (
 )
 
 // A voter that was long away votes again before it has fetched the kept history that it missed. If the others then lost
-// their storage, that stretch would go with them. The leader can't see into archives, so whoever asks for the change looks first.
+// their storage, that stretch would go with them. The leader can't see into archives, so whoever asks for the change looks first,
+// and names the devices that it looked at.
 
 var errStillFetching = failure.New(failure.Overloaded, "no storage device that would stay has all the kept history yet, so a part of it would be lost. "+
 	"Keep them running, remove any that are dead, and try again. If that can't wait, first erase the history with `strandline history NAME --keep off`")
 
 // Submit is [txn.Submitter.Submit], but refuses to take storage from the last devices that have some of the kept history.
 func (c *Contact) Submit(ctx context.Context, r txn.Request) (txn.Receipt, error) {
-	if err := c.checkHandover(ctx, r.Op); err != nil {
-		return txn.Receipt{}, err
+	op := r.Op
+	if !roster.MayTakeStorage(op) {
+		return c.Submitter.Submit(ctx, r)
 	}
-	return c.Submitter.Submit(ctx, r)
+	known := c.KnownRoster()
+	mustCheck := known != nil && known.Changelog.Keep != 0
+	for tries := 1; ; tries++ {
+		var checked *roster.Roster
+		if mustCheck {
+			var err error
+			if checked, _, err = c.Remote.AskOutline(ctx, true); err != nil { // a replica may not show the last such change yet
+				return txn.Receipt{}, err
+			}
+			if err := c.checkHandover(ctx, checked, op); err != nil {
+				return txn.Receipt{}, err
+			}
+		}
+		r.Op = roster.IfStorageIs(checked, op)
+		receipt, err := c.Submitter.Submit(ctx, r)
+		if !errors.Is(err, failure.Conflict) || tries == maxChecks {
+			return receipt, err
+		}
+		mustCheck = true
+	}
 }
 
-func (c *Contact) checkHandover(ctx context.Context, op []byte) error {
-	if !roster.MayTakeStorage(op) {
+// maxChecks bounds how often a change is checked, when other changes of storage keep coming first.
+const maxChecks = 5
+
+func (c *Contact) checkHandover(ctx context.Context, r *roster.Roster, op []byte) error {
+	if r.Changelog.Keep == 0 {
 		return nil
-	}
-	if known := c.KnownRoster(); known == nil || known.Changelog.Keep == 0 {
-		return nil
-	}
-	r, _, err := c.Remote.AskOutline(ctx, true) // a replica may not show the last such change yet
-	if err != nil || r.Changelog.Keep == 0 {
-		return err
 	}
 	leaving, staying := r.StorageAfter(c.Device.Self, op)
 	if len(leaving) == 0 || len(staying) == 0 {

@@ -83,6 +83,9 @@ func (r *Roster) Apply(s programs.System, ctx Context, op []byte) (o Outcome, er
 	if o.Result, err = c.apply(m); err != nil {
 		return o, err
 	}
+	if err := r.confirmHandover(ctx.Actor, m); err != nil {
+		return Outcome{}, err
+	}
 	o.Touched, o.OnlyAdds = slices.Compact(c.touched), m.GetInvite() != nil || m.GetRedeem() != nil || m.GetNameDevice() != nil || m.GetSetAlias() != ""
 	o.Roster, err = r.Refresh(s, o.Touched)
 	return o, err

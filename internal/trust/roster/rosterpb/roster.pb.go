@@ -56,11 +56,12 @@ type Op struct {
 	//	*Op_Drain
 	//	*Op_SetPool
 	//	*Op_Dismiss
-	Change        isOp_Change `protobuf_oneof:"change"`
-	Endorsement   []byte      `protobuf:"bytes,11,opt,name=endorsement,proto3" json:"endorsement,omitempty"`                           // with take_seat: the device's signature on the last recovery's council, if there is one
-	RelaysChecked []byte      `protobuf:"bytes,110,opt,name=relays_checked,json=relaysChecked,proto3" json:"relays_checked,omitempty"` // with a change of relays: the digest of the list on which its sender has checked it
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Change         isOp_Change `protobuf_oneof:"change"`
+	Endorsement    []byte      `protobuf:"bytes,11,opt,name=endorsement,proto3" json:"endorsement,omitempty"`                              // with take_seat: the device's signature on the last recovery's council, if there is one
+	RelaysChecked  []byte      `protobuf:"bytes,110,opt,name=relays_checked,json=relaysChecked,proto3" json:"relays_checked,omitempty"`    // with a change of relays: the digest of the list on which its sender has checked it
+	StorageChecked []byte      `protobuf:"bytes,111,opt,name=storage_checked,json=storageChecked,proto3" json:"storage_checked,omitempty"` // with a change that takes storage away: the digest of the storage devices whose archives its sender has checked
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Op) Reset() {
@@ -387,6 +388,13 @@ func (x *Op) GetEndorsement() []byte {
 func (x *Op) GetRelaysChecked() []byte {
 	if x != nil {
 		return x.RelaysChecked
+	}
+	return nil
+}
+
+func (x *Op) GetStorageChecked() []byte {
+	if x != nil {
+		return x.StorageChecked
 	}
 	return nil
 }
@@ -2183,7 +2191,7 @@ var File_strandline_rosterpb_roster_proto protoreflect.FileDescriptor
 
 const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\n" +
-	" strandline/rosterpb/roster.proto\x12\x11strandline.roster\"\x8a\v\n" +
+	" strandline/rosterpb/roster.proto\x12\x11strandline.roster\"\xb3\v\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -2221,7 +2229,8 @@ const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\bset_pool\x18^ \x01(\v2\x19.strandline.roster.PooledH\x00R\asetPool\x12\x1a\n" +
 	"\adismiss\x18_ \x01(\fH\x00R\adismiss\x12 \n" +
 	"\vendorsement\x18\v \x01(\fR\vendorsement\x12%\n" +
-	"\x0erelays_checked\x18n \x01(\fR\rrelaysCheckedB\b\n" +
+	"\x0erelays_checked\x18n \x01(\fR\rrelaysChecked\x12'\n" +
+	"\x0fstorage_checked\x18o \x01(\fR\x0estorageCheckedB\b\n" +
 	"\x06change\"\xa1\x01\n" +
 	"\x06Invite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
