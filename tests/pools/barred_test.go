@@ -124,7 +124,7 @@ func TestAGuestIsBarredThoughItsHostCrashesAsItLeaves(t *testing.T) {
 		must(vfs.Clone(host.config.FS, atCrash, "/data", "/data"))
 		mend := host.cutOff() // nothing that it does after the crash may be seen
 		cancel()
-		<-evicting
+		w.Log("the eviction ended with", <-evicting)
 		host.stop()
 		mend()
 		host.config.FS = atCrash
