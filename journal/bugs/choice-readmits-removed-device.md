@@ -13,6 +13,6 @@ A model found this while it tried to refute [the proof](../recovery-limits.md#re
 | Carry all removals over | They may be a thief's |
 | Let a frozen history take removals | The chooser's device is often on the other one, and a thief could remove the chooser |
 
-**Cost.** A choice takes two more calls, and waits a few seconds longer for a recovery that is dead. A script that chooses may get `invalid`. Storage devices are left out, since removing one takes several commits, and so is a fork whose rosters the chooser can't read.
+**Cost.** A choice takes two more calls, and waits a few seconds longer for a recovery that is dead. A script that chooses may get `invalid`. Storage devices were left out, and so was a fork whose rosters the chooser couldn't read, [until later](../checks-name-their-state.md).
 
 **Tests.** `TestAChoiceKeepsOutADeviceThatTheOtherHistoryRemoved`, `TestAChoiceReadmitsADeviceOnlyWhenToldTo` and `TestTheRecoveredHistoryIsChosenOnlyOnceItHasTheOldOnesRemovals`.

@@ -8,7 +8,7 @@ A model found this by reading, and another reproduced it.
 
 **Fix.** A move back marks an admission that lies beyond the fork. The first roster of the chosen history then replaces its position and member.
 
-**What is open.** With no copy, the revived write still commits late in 12 of 48 runs under the race detector. A trace showed the admission being replaced in failing runs too, so the cause is elsewhere, and has not been found. The test reports that case, and doesn't fail for it.
+**The rest.** With no copy, the revived write still committed late in 12 of 48 runs under the race detector. The admission was being [compared with the given-up history's outline](../checks-name-their-state.md#an-outline-and-an-admission).
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@ A model found this by reading, as it listed [who holds a history](../changelog.m
 
 **Fix.** Before a device asks to take anyone's storage, it asks the archives. If a leaver answers, some device that stays must say that it is current, and that it has no gap which another voter may yet fill. A gap that all have been asked for in vain doesn't count, or it would bar every removal. Nothing that the leaver says is used, so a thief can only withhold records, and erasing the history ends that.
 
-**Cost.** With history on, such a change takes three more round trips, or 3 s if the leaver is dead. The leader doesn't check it, so two admins who each remove one of the two holders in the same moment both pass, as does a device of an earlier release.
+**Cost.** With history on, such a change takes three more round trips, or 3 s if the leaver is dead. Two removals in the same moment both passed, until [the leader confirmed the check](../checks-name-their-state.md#two-removals-at-once).
 
 **Test.** `TestTheLastHolderOfAStretchOfHistoryKeepsItsStorage`.

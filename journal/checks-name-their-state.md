@@ -1,0 +1,45 @@
+# A check names the state that it was made on
+
+Three open bugs had one shape. A device looked at some state, decided, and the decision took effect on another state, or on none.
+The first two were found by models that read the code, and the third by a test that failed one run in four under the race detector.
+
+## A choice and the other history's removals
+
+`choose` gives up the losing history's removals with its other commits, so it [stops for a word on them](bugs/choice-readmits-removed-device.md). It had two holes.
+
+**It went on when it couldn't read the loser's roster.** With the recovering laptop switched off, a stolen phone that the recovery had removed committed again, with no word said. Now a roster that can't be read shows nothing, and `choose` stops.
+If only the winner's can't be read, it stops when the loser has ever removed anyone. Comparing positions could narrow that to removals since the fork, but only for a recovery whose parent is the winner, so it wasn't built.
+
+**It passed over storage devices,** because a voter can't be removed in one commit: its removal could wait on its own vote.
+
+| Option | Outcome |
+|---|---|
+| Mark the voter removed with the choice, and drop its seat afterwards | Not built. One of two voters would learn that it is removed, stop, and take the majority with it |
+| Let a frozen history take removals before the choice | Rejected earlier: a thief could remove the chooser |
+| Have the chooser finish the removal, as `remove` does | Not built. The chooser is often on the other history, and may be gone a second later |
+| **The choice takes its storage and lists it as leaving. The history refuses writes until any other voter has finished the removal** | Built |
+
+While someone is leaving, the history takes only what a frozen one takes, and removals, since a dead voter may be what the change of seats waits for. The leaver can send none of those, and can't recover.
+The list lives in the `Closure`, so an outline and a recovery carry it with no new field.
+
+A wrong first guess: taking storage from each target in turn. That can call in the founder's device as a stand-in between two targets, or relieve it and leave none. Storage is now taken from all of them at once.
+
+`--readmit` stays a switch, and names nobody. `--remove` beside it already says who stays out, and a list of names would have broken scripts for no gain.
+
+**Cost.** A recovery usually removes the old storage, and a pool does so by itself. So going back to the old history now usually needs `--readmit`: some ten of the project's tests did. So does choosing against a recovery that is dead.
+
+## Two removals at once
+
+Before a device takes anyone's storage, it [checks that one which stays has all the kept history](bugs/removal-takes-unfetched-history.md). Two removals each passed, and together left no holder.
+The op now carries a digest of the storage devices that were checked. The leader refuses it if they have changed, and the device checks again, up to five times. An earlier release names none, and gets `upgrade_required`, but only in a strand that keeps a history.
+
+Naming only the holder that was found would conflict less often. It needs a second form for leavers that don't answer, and changes of storage are rare, so the digest won.
+
+**Cost.** 19 bytes in such an op, and a second check when two race.
+
+## An outline and an admission
+
+A device with no copy compared its admission with whatever outline it had. For an instant after a move, those were of different histories. It then took itself for readmitted, and [a revived write committed late](bugs/readmitted-device-keeps-a-given-up-admission.md).
+Swapping two statements closes that instant, but not the kind. An outline now carries its history, on disk too, and `JoinedAgain` uses only one of the membership's own. An outline that an earlier release saved counts as the first history's, and so is fetched again after a recovery.
+
+**Cost.** One number in the membership.
