@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/sql/sqltext"
@@ -56,13 +57,31 @@ func (sqlDriver) OpenConnector(dsn string) (driver.Connector, error) {
 		node.Close()
 		return nil, err
 	}
-	return &connector{strand: s, opts: opts, owned: node}, nil
+	c := &connector{strand: s, opts: opts, owned: node}
+	c.tidying.Go(c.dismissDoubts)
+	return c, nil
+}
+
+// keptDoubts is how many settled doubts a handle from sql.Open leaves in the outbox, for a person to look at.
+const keptDoubts = 100
+
+// dismissDoubts runs until the node closes. The handle's user has no way to dismiss, and each id still gives its outcome afterwards.
+func (c *connector) dismissDoubts() {
+	for writes := range c.strand.WatchOutbox(context.Background()) {
+		doubts := slices.DeleteFunc(writes, func(w Write) bool {
+			return len(w.Statements) > 0 || w.Key != "" || w.State != Committed && w.State != Rejected
+		})
+		for _, w := range doubts[:max(len(doubts)-keptDoubts, 0)] {
+			_ = c.strand.Dismiss(w.ID) // the next change tries again
+		}
+	}
 }
 
 type connector struct {
-	strand *Strand
-	opts   []Option
-	owned  *Node
+	strand  *Strand
+	opts    []Option
+	owned   *Node
+	tidying sync.WaitGroup
 }
 
 func (c *connector) Connect(context.Context) (driver.Conn, error) {
@@ -75,6 +94,7 @@ func (c *connector) Close() error {
 	if c.owned == nil {
 		return nil
 	}
+	defer c.tidying.Wait()
 	return c.owned.Close()
 }
 
