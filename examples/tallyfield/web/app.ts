@@ -6,8 +6,9 @@ import { parseAmount } from './amount.js'
 import { $, setText } from './dom.js'
 import { agreed, ask, complain, onSubmit, showLink, toast, wordsFor } from './forms.js'
 import { ledgerQuery, pay, say, setCredit, type Ledger, type List } from './ledger.js'
+import { forgetAll, remember, showLost } from './lost.js'
 import { keepWhile, takeUnqueued } from './unqueued.js'
-import { draw, unconfirmedPayments, type Actions, type State } from './view.js'
+import { describe, draw, unconfirmedPayments, type Actions, type State } from './view.js'
 import { dropLink, triedLink, welcome } from './welcome.js'
 import { showWiped } from './wiped.js'
 
@@ -19,7 +20,13 @@ function update() {
   if (!state.ledger) return
   // A committed write needs no more attention once the ledger on the page shows it.
   const shown = (write: Write) => write.state === 'committed' && (write.position ?? 0) <= state.position
-  for (const { id } of state.outbox.filter(shown)) device.dismiss(id).catch(() => undefined) // another tab may be first
+  const dismiss = (id: string) => void device.dismiss(id).catch(() => undefined) // another tab may be first
+  for (const write of state.outbox.filter(shown)) {
+    const words = describe(write, state.ledger)
+    if (words) remember(write.id, words)
+    dismiss(write.id)
+  }
+  showLost(state.outbox, dismiss)
   state.outbox = state.outbox.filter(write => !shown(write))
   draw(state, state.ledger, actions)
   $('#waiting').hidden = true
@@ -168,7 +175,7 @@ async function start() {
 onSubmit('#pay', (field, id) => write('payments', id, pay(id, field('member'), parseAmount(field('amount'), 1), field('text'))))
 onSubmit('#say', (field, id) => write('messages', id, say(id, field('text'))))
 onSubmit('#spare', makeSpare)
-onSubmit('#leave', () => device.erase().then(() => location.reload()))
+onSubmit('#leave', () => device.erase().then(forgetAll).then(() => location.reload()))
 $('#pay').addEventListener('input', () => device.expect())
 let inviting: Promise<unknown> | undefined // a double tap makes one invitation
 $('#invite').onclick = () => inviting ??= invite().catch(complain).finally(() => inviting = undefined)

@@ -3,7 +3,7 @@
 import type { Failure, Write } from 'strandline'
 import { $, h, isolated, setRows, setText } from './dom.js'
 import { complain } from './forms.js'
-import { pageSize, unsettled, type Ledger, type List, type Member, type Payment, type Unsettled } from './ledger.js'
+import { pageSize, unsettled, type Ledger, type List, type Member, type Message, type Payment, type Unsettled } from './ledger.js'
 
 export interface State {
   ledger?: Ledger
@@ -41,6 +41,10 @@ function when(seconds: number) {
 const reasons = { over_limit: 'over your credit limit', bad_payee: 'they are not a member', duplicate: 'already paid' }
 const explain = ({ message }: Failure) => Object.entries(reasons).find(([code]) => message.includes(code))?.[1] ?? message
 
+/** A write whose commit may stand must not pass for one that was declined, or the member would make it again. */
+const endings: Partial<Record<Write['state'], string>> = { undone: 'taken back', maybe_undone: 'perhaps taken back' }
+const endingOf = (write: Write) => endings[write.state] ?? 'declined'
+
 function row(id: string, { name }: Member, title: string, detail: (Node | string)[], end: Node | string = '', className = '') {
   const avatar = h('span', { className: 'avatar', ariaHidden: 'true' }, /\P{Cf}/u.exec(name)?.[0] ?? '')
   avatar.style.setProperty('--hue', String([...name].reduce((hue, c) => (hue * 31 + c.codePointAt(0)!) % 360, 0)))
@@ -61,11 +65,17 @@ function tellApart({ members, me }: Ledger) {
   return members.map(m => ({ ...m, name: isolated(m.name) + (isPlain(m.name) ? '' : ` #${m.id.slice(0, 4)}`) }))
 }
 
+/** Says what a write does, for when it is shown outside its list. */
+export function describe(write: Write, ledger: Ledger) {
+  const payment = unsettled<Payment>([write], 'pay', [])[0]?.row, message = unsettled<Message>([write], 'say', [])[0]?.row
+  if (!payment) return message && `The message “${isolated(message.body)}”`
+  const payee = tellApart(ledger).find(({ id }) => id === payment.payee)?.name ?? 'someone'
+  return `${number(payment.amount)} to ${payee}${payment.memo && `, for ${isolated(payment.memo)}`}`
+}
+
 export function unconfirmedPayments({ ledger, outbox }: State) {
   if (!ledger) return []
-  const names = new Map(tellApart(ledger).map(({ id, name }) => [id, name]))
-  return unsettled(outbox, 'pay', ledger.payments).filter(({ write }) => write.state === 'queued')
-    .map(({ row }) => `${number(row.amount)} to ${names.get(row.payee) ?? 'someone'}${row.memo && `, for ${isolated(row.memo)}`}`)
+  return unsettled(outbox, 'pay', ledger.payments).filter(({ write }) => write.state === 'queued').map(({ write }) => describe(write, ledger)!)
 }
 
 /** Only a write that is known not to have left is said to be waiting to be sent. Any other may have been made. */
@@ -95,7 +105,7 @@ export function draw(state: State, ledger: Ledger, actions: Actions) {
   drawDevices(ledger, me, actions)
 
   function waitingRow(write: Write, who: Member, title: string, to = '', amount?: Node) {
-    const detail = write.reason ? [`Declined: ${explain(write.reason)} · `, button('plain', 'Dismiss', () => actions.dismiss(write.id))] : [progressOf(write, state)]
+    const detail = write.reason ? [`${endingOf(write).replace(/^./, c => c.toUpperCase())}: ${explain(write.reason)} · `, button('plain', 'Dismiss', () => actions.dismiss(write.id))] : [progressOf(write, state)]
     return row(`write-${write.id}`, who, title, [to, ...detail], amount, write.reason ? 'declined' : 'waiting')
   }
   drawHistory('payments', ledger.payments, state, actions, {
@@ -148,7 +158,7 @@ function drawDecline(payments: Unsettled<Payment>[], member: (id: string) => Mem
   $('#decline').hidden = !newest
   if (!newest) return
   const { write, row } = newest, more = others.length ? ` ${others.length} more declined.` : ''
-  setText('#decline p', `${number(row.amount)} to ${member(row.payee).name} was declined: ${explain(write.reason!)}.${more}`)
+  setText('#decline p', `${number(row.amount)} to ${member(row.payee).name} was ${endingOf(write)}: ${explain(write.reason!)}.${more}`)
   // It stays for a moment, so that a second tap lands on it and not on whatever is beneath. That one finds nothing to dismiss.
   $('#decline button').onclick = () => setTimeout(() => void actions.dismiss(write.id).catch(() => undefined), 400)
 }
