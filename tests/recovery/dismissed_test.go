@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/strandline/strandline"
 )
 
@@ -69,5 +71,25 @@ func TestAChoiceListsAgainOnlyTheDismissedWritesOfTheOtherHistory(t *testing.T) 
 		c.succeeds(c.admin.Choose(c.Context(), must(c.admin.Histories(c.Context()))[0].Name))
 		c.relists(recovered)
 		c.shows(c.ben, payments, "[[1]]")
+	})
+}
+
+func TestAWriteThatIsListedAgainKeepsItsStateOverARestart(t *testing.T) {
+	onIslands(t, func(w *islands) {
+		ctx, disk, laptop := w.Context(), vfs.NewMem(), w.open(nil)
+		c := &club{islands: w, serverNode: w.open(nil), phone: w.openOn(disk, nil)}
+		c.server = must(c.serverNode.Create(ctx, "club", strandline.CreateOptions{}))
+		must(c.server.Exec(ctx, "CREATE TABLE payments(payer)"))
+		c.ben, c.admin = w.admit(c.server, c.phone, "write", strandline.JoinOptions{NoCopy: true}), w.admit(c.server, laptop, "admin", strandline.JoinOptions{})
+		w.cutOff(laptop)
+		id := c.dismissed()
+		c.follow(c.recover())
+		c.relists(id)
+		c.succeeds(c.phone.Close())
+		c.phone = w.openOn(disk, nil)
+		c.ben = must(c.phone.Strand("club"))
+		c.shows(c.ben, payments, "[[0]]")
+		c.ends(id, strandline.MaybeUndone)
+		c.relists(id)
 	})
 }

@@ -1,8 +1,7 @@
-import { Attempts } from './attempts.js'
 import { StrandlineError } from './error.js'
 import { Hosting } from './hosting.js'
 import { sharedName, tabName, type Addressed, type EventOf, type Operation, type Operations, type Request, type Shared } from './protocol.js'
-import type { Failure, Write } from './types.js'
+import type { Failure } from './types.js'
 
 /** A tab pings the hosting one, and takes over after so many have gone unanswered. */
 const pingEveryMs = 500, pingsToSeize = 4
@@ -32,7 +31,6 @@ export class Connection {
   readonly #shared: BroadcastChannel
   readonly #hosting: Hosting
   readonly #calls = new Set<Call>()
-  readonly #attempts = new Attempts()
   readonly #closing = new AbortController()
   readonly #timer = setInterval(() => (this.#calls.size > 0 || ++this.#idleTicks % idleSlowdown === 0) && this.#ping(), pingEveryMs)
   #idleTicks = 0
@@ -74,9 +72,6 @@ export class Connection {
     })
   }
 
-  /** Corrects a worker's list of the outbox by what earlier workers may have sent. */
-  amend(writes: Write[]) { return writes.map(write => this.#attempts.amend(write, this.#run)) }
-
   close() {
     if (this.closed.aborted) return
     this.#fail({ code: 'cancelled', message: 'the device was closed in this tab' })
@@ -98,7 +93,6 @@ export class Connection {
   #send(call: Call, run: string) {
     call.request = { ...call.request, id: `${this.#tab} ${++this.#serial}`, again: call.run !== undefined }
     call.run = run
-    this.#attempts.note(run, call.request)
     this.#post({ kind: 'request', run, tab: this.#tab, request: call.request })
     if (call.signal?.aborted) this.#post({ kind: 'cancel', run, id: call.request.id })
   }
@@ -114,8 +108,6 @@ export class Connection {
     if (message.kind === 'started') {
       this.#hosting.heard(message.run)
       this.#adopt(message.run)
-    } else if (message.kind === 'request') {
-      this.#attempts.note(message.run, message.request)
     } else if (message.kind === 'ping' && this.#hosting.held) {
       const asker = new BroadcastChannel(tabName(message.tab)), { run, serving } = this.#hosting.held
       asker.postMessage({ kind: 'pong', run: serving ? run : undefined, serial: message.serial } satisfies Addressed)

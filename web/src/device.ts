@@ -138,11 +138,11 @@ export class Device {
   async persist(): Promise<boolean> { return await navigator.storage.persisted() || navigator.storage.persist() }
 
   /** Lists the writes that have not been dismissed, oldest first. */
-  async outbox(): Promise<Write[]> { return this.#connection.amend(await this.#connection.call('outbox', {})) }
+  outbox(): Promise<Write[]> { return this.#connection.call('outbox', {}) }
 
   /** Shows the outbox, and again whenever it changes. It returns the function that ends that. */
   watchOutbox(show: (writes: Write[]) => unknown, options: WatchOptions = {}): () => void {
-    return this.#listen('watchOutbox', {}, options, writes => show(this.#connection.amend(writes)))
+    return this.#listen('watchOutbox', {}, options, show)
   }
 
   /** Waits until a write has been committed or rejected. */

@@ -51,8 +51,8 @@ export interface Write {
   id: string
   state: 'queued' | 'committed' | 'rejected' | 'undone' | 'maybe_undone'
   /**
-   * It is known not to have left this browser yet. Any other queued write may have committed already.
-   * That says nothing of an attempt under its key by another device, or from before the page was loaded.
+   * Neither it nor any attempt under its key has ever left this browser. Any other queued write may have committed already.
+   * That says nothing of an attempt by another device.
    */
   unsent: boolean
   statements: Required<BoundStatement>[]

@@ -134,3 +134,16 @@ void test('a repeat is not called unsent though its key went with the hosting ta
   assert.deepEqual(await second.evaluate(async () => (await device.outbox()).map(write => write.unsent)), [false, false, true])
   await eventually(() => second.evaluate(() => app.seen), [false, false, true])
 })
+
+void test('a repeat is not called unsent though its first attempt was before the browser started', async t => {
+  const phone = await Phone.start(t)
+  let page = await join(phone)
+  await page.evaluate(() => device.run("INSERT INTO paid VALUES ('toll')", { key: 'toll' }))
+  await phone.kill()
+  isolate(phone)
+  page = await phone.visit(url)
+  assert.deepEqual(await page.evaluate(async () => {
+    for (const key of ['toll', 'fare']) await device.queue([`INSERT INTO paid VALUES ('${key}')`], { key, acceptEviction: true })
+    return (await device.outbox()).map(write => write.unsent)
+  }), [false, true])
+})

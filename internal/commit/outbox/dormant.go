@@ -33,7 +33,7 @@ func (o *Outbox) unused() bool {
 func (o *Outbox) Fold() Dormant {
 	o.writing.Lock()
 	defer o.writing.Unlock()
-	return Dormant{o.unused() && o.ordinal == 0 && o.latestCommit == 0 && !o.strayParts && len(o.dismissals()) == 0, o.heard.position.Load(), o.heard.saved}
+	return Dormant{o.unused() && o.ordinal == 0 && o.latestCommit == 0 && !o.strayParts && len(o.dismissals().traces) == 0, o.heard.position.Load(), o.heard.saved}
 }
 
 // CountWaiting is [Outbox.Waiting] for an outbox that isn't open.

@@ -17,8 +17,7 @@ import (
 // Nothing is stored here, or a write that had been dismissed would be listed again.
 
 // awaitMissing returns the verdict of a write that the outbox lacks, or nil if the ticket names none.
-// lostAt is where it committed in a history that the device has left, or 0.
-func (o *Outbox) awaitMissing(ctx context.Context, t ticket, lostAt uint64) (*wire.QueuedWrite, error) {
+func (o *Outbox) awaitMissing(ctx context.Context, t ticket) (*wire.QueuedWrite, error) {
 	if o.isOfThisRun(t.ID) { // so it was dismissed, or never queued
 		return nil, nil //nolint:nilnil // the caller words that
 	}
@@ -26,7 +25,6 @@ func (o *Outbox) awaitMissing(ctx context.Context, t ticket, lostAt uint64) (*wi
 	if w == nil {
 		return o.lookUpBare(ctx, t)
 	}
-	w.FirstCommit, w.Transaction.CommittedAt = lostAt, lostAt // a restore may have brought it back
 	m := &wire.Submit{Incarnation: t.Incarnation, Ordered: w.GetOrdered(), Transactions: []*wire.Transaction{w.GetTransaction()}}
 	if w.GetFormer() {
 		m.JoinedAt = formerJoin
@@ -38,7 +36,7 @@ func (o *Outbox) awaitMissing(ctx context.Context, t ticket, lostAt uint64) (*wi
 			return nil, err
 		}
 		if earlier != nil && !earlier.GetFormer() { // a recovery may have lost them since, and then they must go first again
-			w.Transaction.After = &wire.TransactionId{Incarnation: t.Incarnation, Sequence: idOf(earlier).Sequence}
+			w.Transaction.After = idOf(earlier).onWire()
 		}
 		m.Floor = t.Sequence
 	}
@@ -59,9 +57,7 @@ func (o *Outbox) lookUpBare(ctx context.Context, t ticket) (*wire.QueuedWrite, e
 	if t.tail != "" || o.MayHaveLost == nil || !o.MayHaveLost() {
 		return nil, nil //nolint:nilnil // as above
 	}
-	// A transaction that follows itself is refused unless the leader has got that far.
-	tx := &wire.Transaction{Sequence: t.Sequence, Cancel: true, Cause: wire.Cause_CAUSE_DAMAGE, After: &wire.TransactionId{Incarnation: t.Incarnation, Sequence: t.Sequence}}
-	verdict, err := o.ask(ctx, &wire.Submit{Incarnation: t.Incarnation, Transactions: []*wire.Transaction{tx}})
+	verdict, err := o.lookUpID(ctx, t.ID)
 	why := verdict.GetFailure()
 	if errors.Is(err, failure.Conflict) || why.Is(failure.UnknownOutcome) || why.Is(failure.Removed) {
 		return nil, nil //nolint:nilnil // as above
@@ -69,7 +65,14 @@ func (o *Outbox) lookUpBare(ctx context.Context, t ticket) (*wire.QueuedWrite, e
 	if why != nil && verdict.GetPosition() == 0 {
 		why.Message += "; if it had an idempotency key, another attempt under that may have committed"
 	}
-	return &wire.QueuedWrite{Incarnation: t.Incarnation, Transaction: tx, Verdict: verdict}, err
+	return &wire.QueuedWrite{Incarnation: t.Incarnation, Transaction: &wire.Transaction{Sequence: t.Sequence}, Verdict: verdict}, err
+}
+
+// lookUpID returns the verdict that the strand has for an id, or else fails with conflict: a transaction that follows itself
+// is refused unless the leader has got that far.
+func (o *Outbox) lookUpID(ctx context.Context, id ID) (*wire.Verdict, error) {
+	tx := &wire.Transaction{Sequence: id.Sequence, Cancel: true, Cause: wire.Cause_CAUSE_DAMAGE, After: id.onWire()}
+	return o.ask(ctx, &wire.Submit{Incarnation: id.Incarnation, Transactions: []*wire.Transaction{tx}})
 }
 
 func (o *Outbox) isOfThisRun(id ID) bool {

@@ -116,6 +116,9 @@ type Outbox struct {
 	// sentUpTo is the highest sequence of this run's queued writes that [Outbox.NoteSent] has seen.
 	sentUpTo atomic.Uint64
 	sentKeys sentKeys
+	// earlierKeys are those that earlier runs may have sent, and filtersKeys says that the disk has some of their filter. Only Open sets them.
+	earlierKeys keyFilter
+	filtersKeys bool
 	// savedRestore is that of the last one whose undoings are on disk. Only the sender touches it.
 	savedRestore uint64
 	// deferred is set by [Outbox.Defer], and wanted counts the calls that wait for a verdict.
@@ -178,11 +181,14 @@ const (
 	byPart    = 'p'
 	// ofDismissed is followed by an id, and outlasts the entry.
 	ofDismissed = 'd'
+	// ofUsedKeys is followed by the number of a block.
+	ofUsedKeys = 'f'
 	// These are one record each for the whole outbox.
 	ofLatestCommit  = 'c'
 	ofAnchor        = 's'
 	ofHeard         = 'h'
 	ofHistoriesLeft = 'l'
+	ofUncounted     = 'u'
 )
 
 // KeyPrefix starts every key that an outbox stores.
@@ -213,11 +219,14 @@ func Open(options Options) (*Outbox, error) {
 		o.heard.position.Store(o.Dormant.heard)
 		return o, nil
 	}
-	if err := errors.Join(o.mend(), o.loadLatestCommit(), o.loadHeard(), o.loadDismissals()); err != nil {
+	if err := errors.Join(o.mend(), o.loadLatestCommit(), o.loadHeard(), o.loadDismissals(), o.loadUsedKeys()); err != nil {
 		return o, err
 	}
 	err := o.each(func(ordinal uint64, w *wire.QueuedWrite) {
 		o.repeats.follow(w)
+		if key := w.GetTransaction().GetKey(); o.filtersKeys && isChosen(key) {
+			o.earlierKeys.add(key)
+		}
 		if o.ordinal = ordinal; awaitsVerdict(w) {
 			o.line(w, ordinal)
 		} else if isCommittedInOrder(w) {
@@ -431,7 +440,7 @@ func (o *Outbox) announce() error {
 
 // List returns every write that has not been dismissed, oldest first, after the dismissed ones that a recovery has lost.
 func (o *Outbox) List() (writes []Write, err error) {
-	for _, d := range o.dismissals().where(true) {
+	for _, d := range o.dismissals().where(isLost) {
 		if _, entry, _ := o.withID(idOf(d.GetWrite())); entry == nil { // awaiting a doubt can enter it anew
 			writes = append(writes, showLost(d))
 		}
@@ -549,6 +558,9 @@ func (o *Outbox) dismiss(ctx context.Context, id string, keepTrace func(kv.Batch
 		}
 		if w.GetRecheck() {
 			return failure.New(failure.CatchingUp, "write %s is being checked against the recovered strand; try again soon", id)
+		}
+		if err := o.keepKey(w.GetTransaction().GetKey()); err != nil {
+			return err
 		}
 		if err := o.remove(batch, ordinal, w); err != nil {
 			return err

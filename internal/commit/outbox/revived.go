@@ -109,11 +109,12 @@ func (o *Outbox) LeaveHistory(m Move) error {
 	o.latestCommit, o.outlived = max(min(o.latestCommit, last), regained), min(o.outlived, last)
 	batch.Set(storeKey(o.Strand, ofLatestCommit), binary.AppendUvarint(nil, o.latestCommit))
 	batch.Set(storeKey(o.Strand, ofHeard), binary.AppendUvarint(nil, min(o.heard.position.Load(), last)))
-	traces := o.moveTraces(batch, m)
+	traces := o.revise(batch)
+	traces.move(m)
 	if err := batch.Commit(true); err != nil {
 		return err
 	}
-	o.dismissed.Store(&traces)
+	traces.show()
 	o.changed.Broadcast()
 	return nil
 }

@@ -27,6 +27,10 @@ type ID struct{ Incarnation, Sequence uint64 }
 
 func (id ID) String() string { return fmt.Sprintf("%016x-%d", id.Incarnation, id.Sequence) }
 
+func (id ID) onWire() *wire.TransactionId {
+	return &wire.TransactionId{Incarnation: id.Incarnation, Sequence: id.Sequence}
+}
+
 // unrecordedMark ends the ticket of a transaction in doubt that [Outbox.Settle] could not record.
 const unrecordedMark = "-unrecorded"
 

@@ -55,11 +55,10 @@ func (o *Outbox) Await(ctx context.Context, id string) (Write, error) {
 		err = o.loadParts(ordinal, w)
 		return o.show(w), err
 	}
-	lost := o.relisted(id)
-	w, err = o.awaitMissing(ctx, t, positionOf(lost))
-	if w == nil && err == nil && lost != nil {
+	if lost := o.relisted(id); lost != nil {
 		return showLost(lost), nil
 	}
+	w, err = o.awaitMissing(ctx, t)
 	if w == nil || err != nil {
 		return Write{}, cmp.Or(err, notFound(id))
 	}

@@ -63,6 +63,27 @@ func TestARepeatOfAWriteThatHasLeftIsNotCalledUnsent(t *testing.T) {
 	}
 }
 
+func TestARepeatOfAnEarlierRunsWriteIsNotCalledUnsent(t *testing.T) {
+	w := startWorld(t)
+	p := w.addPhone()
+	must(p.Commit(w.ctx, "direct", pay("a", 5)))
+	must(p.Transactions().Retry(w.ctx, txn.Options{Key: "interactive"}, func(tx *txn.Tx) (txn.Receipt, error) {
+		must(tx.Run(w.ctx, pay("a", 5)))
+		return tx.Finish(w.ctx, true)
+	}))
+	id := must(p.Queue(w.ctx, "dismissed", time.Time{}, pay("a", 5)))
+	check(w.verdict(p, id))
+	check(p.Outbox().Dismiss(w.ctx, id))
+	p = w.open(p.sleep())
+	p.Suspend()
+	for _, key := range []string{"direct", "interactive", "dismissed", "new"} {
+		write := must(p.Outbox().Get(must(p.Queue(w.ctx, key, time.Time{}, pay("a", 5)))))
+		if unsent := p.Outbox().Unsent(write); unsent != (key == "new") {
+			t.Errorf("under the key %q, unsent is %t", key, unsent)
+		}
+	}
+}
+
 func TestATransactionRunsOnAVoterAndAgainAfterAConflict(t *testing.T) {
 	w := startWorld(t)
 	p := w.addPhone()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/state/member"
@@ -60,6 +61,9 @@ func replaceMembership(records kv.Store, id ids.Strand, m *wire.Membership) erro
 	batch.DeleteRange(memberships())
 	if m != nil {
 		batch.Set(member.MembershipKey(id), wire.Marshal(m))
+		if err := outbox.NoteNoKeys(records, batch, id); err != nil {
+			return err
+		}
 	}
 	return batch.Commit(true)
 }

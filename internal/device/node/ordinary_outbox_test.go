@@ -136,6 +136,14 @@ func (d *device) ageOutbox() {
 	d.must(batch.Commit(true))
 }
 
+// dropTraces leaves nothing of the dismissed writes, as if they were too old to be listed again.
+func (d *device) dropTraces() {
+	id, batch := d.strand().ID(), d.node.Disk().Records().NewBatch()
+	prefix := slices.Concat([]byte{outbox.KeyPrefix}, id[:])
+	batch.DeleteRange(slices.Concat(prefix, []byte{'d'}), slices.Concat(prefix, []byte{'e'}))
+	d.must(batch.Commit(true))
+}
+
 // Its cancellation would make the leader pass over the earlier writes of its run, which are about to be sent again.
 func TestAwaitingADismissedWriteSparesThoseThatARecoveryHasLost(t *testing.T) {
 	run(t, 1, 1, func(c *cluster) {
@@ -151,6 +159,7 @@ func TestAwaitingADismissedWriteSparesThoseThatARecoveryHasLost(t *testing.T) {
 		}
 		dismissed := phone.settled(phone.queue(increment)).ID
 		c.must(phone.strand().Outbox().Dismiss(c.Context(), dismissed))
+		phone.dropTraces()
 		voter.crash()
 		phone.stop()
 		c.net.SetFate(healthy)

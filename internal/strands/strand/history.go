@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 
@@ -234,6 +235,7 @@ func (h *histories) leave(ctx context.Context) error {
 			return err
 		}
 		h.ForgetIndexes()
+		h.outbox.Confirm() // a rollback may have taken only dismissed writes
 		defer h.reportLosses()
 		return h.Remember(func(m *wire.Membership) {
 			m.AbandonedCopy, m.Acknowledged, m.VerifiedDisk = wire.Text(path), 0, 0
@@ -289,9 +291,13 @@ func (h *histories) warnings() (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("%d queued writes wait until the recovered strand is written to or given storage, so that restoring a newer export can't undo them. "+
 			"To send them now, wait for one with `strandline outbox`", waiting))
 	}
-	if lost := h.outbox.Relisted(); lost > 0 {
-		warnings = append(warnings, fmt.Sprintf("the strand went on without the history in which %d dismissed writes committed. "+
-			"The outbox lists them again: make anew those that are missing and still wanted, and then dismiss them", lost))
+	if lost, more := h.outbox.Relisted(); lost > 0 {
+		count := strconv.FormatUint(lost, 10)
+		if more {
+			count = "at least " + count
+		}
+		warnings = append(warnings, "the strand went on without the commits of "+count+" dismissed writes. "+
+			"The outbox lists them again: make anew those that are missing and still wanted, and then dismiss them")
 	}
 	return append(warnings, h.arbiter.Warnings()...)
 }

@@ -159,6 +159,9 @@ func (s *Submitter) request(ctx context.Context, r Request, deliver func(context
 		return Receipt{}, r.unasked(member.ErrJoining)
 	}
 	began := time.Now()
+	if err := s.Outbox.NoteKey(ctx, r.Key); err != nil {
+		return Receipt{}, r.unasked(err)
+	}
 	receipt, err := deliver(ctx)
 	if !r.Harmless && receipt.Index == 0 && errors.Is(err, failure.NoQuorum) {
 		err = cmp.Or(s.removedByOldVoters(), s.Courier.NoRoom(), err)
