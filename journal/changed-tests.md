@@ -456,3 +456,10 @@ Models that had made none of these changes judged them, by reading unless a row 
 | `TestAServerlessClientThatStatesNoURLBeginsNothing` becomes `TestTheServerlessClientBeginsNothingWhereItMayWriteAlone` | It also demands that what follows a refused `BEGIN` is refused, so it ends each with `COMMIT` or `ROLLBACK` | Not yet judged |
 | `TestAClientThatStatesItsURLNeverSplitsATransaction` becomes `TestAClientAtTheURLForTransactionsNeverSplitsOne`. It, `TestNoLostReplyLetsTheRestOfATransactionCommitAlone`, `TestAClientThatCannotSeeItsCommitFailStaysInItsTransaction`, `TestTheServerlessClientCanPrepareItsWayOut` and the transactions of clients/js/{serverless,ended}.test.js connect at `tx/` | They were redirected there. Their lone statements use a second connection, or a transaction. The faults are the same | Not yet judged |
 | `TestNoRefusalInsideATransactionLetsTheRestCommitAlone` runs at `tx/` and `mixed/`. `TestWhatTheServerlessClientLinesUpBehindAFailedBeginDoesNotCommitAlone`, `TestNothingCommitsBehindABeginWhoseStrandCouldNotBeOpened`, `TestTheServerlessClientKeepsNoSettingForALaterCall` and their twins in serverless.test.js run at `mixed/` | They need both kinds on one connection. At `tx/` the new rule would pass them even with no hold | Not yet judged |
+
+### The outbox
+
+| Change | Verdict |
+|---|---|
+| `TestTheLatestDismissedCommitsOutlastRestarts` dismisses 298 writes for 266, and demands 288 entries that count all 298. It demanded 256, with the rest dropped, which was the bug | not yet judged |
+| `TestAwaitingADismissedWriteSparesThoseThatARecoveryHasLost` deletes the dismissed write's trace. A write that is listed again now stays `maybe_undone` and asks nobody, so only one with no trace still sends the cancellation that the test is about. Its faults and assertions are the same | not yet judged |

@@ -5,10 +5,9 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could lose data or answer wrongly
 
 Recovery, history and pools:
-- An only voter's vouched rollback lists no dismissed write again, and doesn't bar an earlier release's restore. A queued write can expire while its device's recovery holds it back.
-- Seen: after a restart, awaiting a write that is listed again gives `rejected`, with a reason that blames the disk.
+- An only voter's vouched rollback doesn't bar an earlier release's restore. A queued write can expire while its device's recovery holds it back.
 - Seen: on an emptied admin, `recover --trust` takes only a whole id, and gives `catching_up` for a name. An export that is loaded into memory and serialized is called damaged until `VACUUM`.
-- A handle from `sql.Open` can't dismiss doubts, so each write that is cancelled on its way leaves an outbox entry for good. After a statement's context ends, its transaction's later calls give `internal`.
+- In `database/sql`, after a statement's context ends, its transaction's later calls give `internal`.
 - Seen twice: a removed admin who had recovered, and then made a direct write on that history, didn't show `removed` within a minute of the old voter's return. With only a queued write it does.
 - By reading, an export doesn't carry the owners of keys that an earlier restore brought, so a repeat may run after a second recovery. And an eviction never finishes beside a relay that is dead for good.
 - A `time.Time` past the year 9999 comes back as text.
