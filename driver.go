@@ -67,7 +67,10 @@ const keptDoubts = 100
 
 // dismissDoubts runs until the node closes. The handle's user has no way to dismiss, and each id still gives its outcome afterwards.
 func (c *connector) dismissDoubts() {
-	for writes := range c.strand.WatchOutbox(context.Background()) {
+	for writes, err := range c.strand.WatchOutbox(context.Background()) {
+		if err != nil {
+			return
+		}
 		doubts := slices.DeleteFunc(writes, func(w Write) bool {
 			return len(w.Statements) > 0 || w.Key != "" || w.State != Committed && w.State != Rejected
 		})
