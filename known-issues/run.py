@@ -12,7 +12,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-RELEASE = "b063cec2"
 LIMIT_S = 400
 # Some of the bugs are races, and one run that shows a bug is proof of it.
 ATTEMPTS = 3
@@ -25,12 +24,8 @@ def listed():
 
 def build(folder):
     """Builds the programs, and returns the environment that names them."""
-    subprocess.run(["go", "build", "-o", f"{folder}/new/", "./cmd/..."], cwd=HERE.parent, check=True)
-    (folder / RELEASE).mkdir()
-    source = subprocess.run(["git", "archive", RELEASE], cwd=HERE.parent, check=True, stdout=subprocess.PIPE).stdout
-    subprocess.run(["tar", "-x"], cwd=folder / RELEASE, input=source, check=True)
-    subprocess.run(["go", "build", "-trimpath", "./cmd/strandline"], cwd=folder / RELEASE, check=True)
-    return {**os.environ, "BIN": f"{folder}/new", "RELEASES": str(folder), "SRC": str(HERE.parent), "PYTHONPATH": str(HERE), "PYTHONDONTWRITEBYTECODE": "1"}
+    subprocess.run(["go", "build", "-o", f"{folder}/", "./cmd/..."], cwd=HERE.parent, check=True)
+    return {**os.environ, "BIN": folder, "SRC": str(HERE.parent), "PYTHONPATH": str(HERE), "PYTHONDONTWRITEBYTECODE": "1"}
 
 
 def attempt(command, env):
@@ -64,8 +59,8 @@ def fails_as_expected(command, env):
 
 def main():
     commands = [c for c in listed() if len(sys.argv) == 1 or any(word in " ".join(c) for word in sys.argv[1:])]
-    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(max(1, os.cpu_count() // 2)) as pool:
-        env = build(Path(folder))
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        env = build(folder)
         results = list(pool.map(lambda command: fails_as_expected(command, env), commands))
     print(f"{sum(results)} of {len(results)} known issues show as expected, or depend on timing")
     return int(not all(results))
