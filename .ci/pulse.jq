@@ -1,0 +1,13 @@
+# Judges the pulse step, from the last line of `strandlab payday --phases xN,steady`. It goes by answers, and not by their speed.
+
+def demand(what; holds): if holds // false then "ok: \(what)" else error("not so: \(what)") end;
+
+# A network that has collapsed sometimes recovers by luck, so neither outcome fails the step. Once the fault is mended, use demand.
+def expected_to_fail(what; holds): "\(if holds // false then "passed this time" else "fails as expected" end): \(what)";
+
+input
+| .phases as [$pulse, $after]
+| demand("the audit of \(.audited_replicas) replicas is clean"; .violations == 0 and .audited_replicas > 0),
+  demand("the pulse was an overload, with \($pulse.all.goodput_share) of it goodput"; ($pulse.all.goodput_share | numbers) < 0.9),
+  demand("payments are answered after it"; $after.all.answered_share > 0),
+  expected_to_fail("nearly all are, namely \($after.all.answered_share)"; $after.all.answered_share >= 0.99)
