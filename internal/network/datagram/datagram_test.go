@@ -97,7 +97,7 @@ func TestAStreamKeepsPacketsApart(t *testing.T) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	got := collect(func(handle func([]Packet)) { must(NewAcceptor()).Accept(must(listener.Accept()), atOnce).Serve(handle) })
-	stream := must(Dial(t.Context(), listener.Addr().String()))
+	stream := must(Dial(t.Context(), "", []netip.AddrPort{listener.Addr().(*net.TCPAddr).AddrPort()}))
 	defer stream.Close()
 	for size := 1; size <= MaxSize; size += 7 {
 		stream.Write(bytes.Repeat([]byte{byte(size)}, size))

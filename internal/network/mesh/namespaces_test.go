@@ -24,27 +24,21 @@ type site struct {
 
 // labPair starts a relay and two devices behind carriers' NATs, each in a namespace, on real sockets.
 func labPair(t *testing.T, ipv6 bool, o Options) (a, b *device, sites []site) {
-	check := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	lab, err := netlab.New(1)
-	check(err)
+	check(t, err)
 	t.Cleanup(func() { _ = lab.Close() })
 	for _, nat := range []netlab.NAT{netlab.None, netlab.Carrier, netlab.Carrier} {
 		h, err := lab.AddHost(string(nat), nat, netlab.Link{Delay: time.Millisecond})
-		check(err)
+		check(t, err)
 		ip := h.Local()
 		if ipv6 {
 			ip, err = h.AddIPv6()
-			check(err)
+			check(t, err)
 		}
 		sites = append(sites, site{h, ip})
 	}
 	var server *relay.Server
-	check(sites[0].Do(func() (err error) {
+	check(t, sites[0].Do(func() (err error) {
 		server, err = relay.Start(relay.Config{Dir: t.TempDir(), Listen: netip.AddrPortFrom(sites[0].ip, 4710).String()})
 		return err
 	}))

@@ -25,7 +25,7 @@ func TestSilentStrangersKeepNoDeviceFromTCP(t *testing.T) {
 		conn := must(net.Dial("tcp", s.address.HostPort))
 		defer conn.Close()
 	}
-	stream, err := datagram.Dial(t.Context(), s.address.HostPort)
+	stream, err := datagram.Dial(t.Context(), "", []netip.AddrPort{netip.MustParseAddrPort(s.address.HostPort)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -42,7 +42,7 @@ func TestSilentStrangersKeepNoDeviceFromTCP(t *testing.T) {
 
 func TestStreamThatOnlyDrawsRefusalsIsEnded(t *testing.T) {
 	s := startOnLoopback(t)
-	stream, began := must(datagram.Dial(t.Context(), s.address.HostPort)), time.Now()
+	stream, began := must(datagram.Dial(t.Context(), "", []netip.AddrPort{netip.MustParseAddrPort(s.address.HostPort)})), time.Now()
 	v := &visitor{hello: must(hop.NewHello(keyOf("stranger"), s.address.Key))}
 	for range 2 * unprovenPackets {
 		stream.Write(v.seal(hop.KindUp, nil))

@@ -94,6 +94,20 @@ func TestARefusalLeadsToANamesNextIPAddress(t *testing.T) {
 	}
 }
 
+// takeAndDrop has an IP address take connections, so that a dial which begins there goes no further.
+func takeAndDrop(t *testing.T, ip netip.Addr, port string) {
+	listener, err := net.Listen("tcp", net.JoinHostPort(ip.String(), port))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			conn.Close()
+		}
+	}()
+}
+
 func TestARefusedStreamLeadsToANamesNextIPAddress(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -111,9 +125,9 @@ func TestARefusedStreamLeadsToANamesNextIPAddress(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// No resolver would take this name, so a dial by it goes nowhere.
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
-	n := newNamed(false, []string{"no name:" + port}, firstIP, netip.MustParseAddr("127.0.0.1"))
+	takeAndDrop(t, firstIP, port)
+	n := newNamed(false, []string{"relay.test:" + port}, firstIP, netip.MustParseAddr("127.0.0.1"))
 	n.step(t.Context())
 	near, _ := net.Pipe()
 	n.conn.stream, n.conn.pings = acceptor.Accept(near, nil), pingsToFail
@@ -205,9 +219,9 @@ func TestASilentStreamLeadsToANamesNextIPAddress(t *testing.T) {
 				conn.Close()
 			}
 		}()
-		// No resolver would take this name, so a dial by it fails.
 		_, port, _ := net.SplitHostPort(listener.Addr().String())
-		n := newNamed(false, []string{"no name:" + port}, firstIP, netip.MustParseAddr("127.0.0.1"))
+		takeAndDrop(t, firstIP, port)
+		n := newNamed(false, []string{"relay.test:" + port}, firstIP, netip.MustParseAddr("127.0.0.1"))
 		n.step(t.Context())
 		n.Serve, n.udpBlocked = func([]datagram.Packet) {}, true
 		wantDials := 2

@@ -299,12 +299,13 @@ func (s *Set) dial(ctx context.Context, a relayaddr.Address, fruitless, dials in
 	} else if s.Web != nil {
 		return s.Web(ctx, a.WebURL())
 	}
-	if turn := fruitless + dials - 1; turn > 0 { // a dial by name stops at the first IP address that connects, which may be the one at fault
-		if ips, _ := s.lookUp(ctx, a.HostPort, turn); len(ips) > 0 {
-			a.HostPort = ips[0].String()
-		}
+	// A dial stops at the first IP address that connects, which may be the one at fault.
+	ips, err := s.lookUp(ctx, a.HostPort, fruitless+dials-1)
+	if err != nil {
+		return nil, err
 	}
-	return datagram.Dial(ctx, a.HostPort)
+	host, _, _ := net.SplitHostPort(a.HostPort)
+	return datagram.Dial(ctx, host, ips)
 }
 
 func (c *Conn) useStream(now time.Time, stream *datagram.Stream) {

@@ -1,0 +1,59 @@
+//go:build namespaces
+
+package mesh
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// passOnlyTheName stands at one address as a proxy for another. It takes TLS for the relay's name, and counts what else comes.
+func passOnlyTheName(t *testing.T, front, behind string) (nameless *atomic.Int32) {
+	listener, err := net.Listen("tcp", net.JoinHostPort(front, relayPort))
+	check(t, err)
+	t.Cleanup(func() { listener.Close() })
+	nameless = new(atomic.Int32)
+	serve := func(caller net.Conn) {
+		defer caller.Close()
+		hello := make([]byte, 4096)
+		n, err := caller.Read(hello)
+		if err != nil {
+			return
+		} else if !bytes.Contains(hello[:n], []byte(relayName)) {
+			nameless.Add(1)
+			return
+		}
+		if relay, err := net.Dial("tcp", net.JoinHostPort(behind, relayPort)); err == nil {
+			go func() {
+				_, _ = io.Copy(relay, io.MultiReader(bytes.NewReader(hello[:n]), caller))
+				relay.Close()
+			}()
+			_, _ = io.Copy(caller, relay)
+		}
+	}
+	go func() {
+		for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
+			go serve(caller)
+		}
+	}()
+	return nameless
+}
+
+func TestEveryDialNamesTheRelay(t *testing.T) {
+	closed(t, func(t *testing.T) {
+		startNames(t).point(relayName, here)
+		r, nameless := startRelayAt(t, there), passOnlyTheName(t, here, there)
+		server, laptop := startMember(t, "server", "laptop", r.at(there)), startMember(t, "laptop", "server", r.at(relayName))
+		laptop.reach(t, server.id, 10*time.Second)
+		check(t, r.Close())
+		time.Sleep(3 * time.Second)
+		startRelay(t, r.config)
+		if laptop.reach(t, server.id, 10*time.Second); nameless.Load() > 0 {
+			t.Error(nameless.Load(), "hellos had no name")
+		}
+	})
+}
