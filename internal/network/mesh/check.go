@@ -57,7 +57,7 @@ func (m *Mesh) CheckRelay(ctx context.Context, address string, way link.Way) err
 	return nil
 }
 
-// checkOwn pings a relay if the device is using it at that address. It returns what tells whether that has been heard since.
+// checkOwn pings a relay if the device is using it at that address. It returns what tells whether that has answered since.
 func (m *Mesh) checkOwn(a relayaddr.Address) (answered func() bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -70,7 +70,7 @@ func (m *Mesh) checkOwn(a relayaddr.Address) (answered func() bool) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		c := m.relays.WorkingAt(a)
-		return c != nil && c.HeardAt().After(asked.Add(-timing.PingGap)) // one that had just answered wasn't asked again
+		return c != nil && c.ReachedAt().After(asked.Add(-timing.PingGap)) // one that had just answered wasn't asked again
 	}
 }
 

@@ -4,6 +4,7 @@ package mesh
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -56,4 +57,19 @@ func TestEveryDialNamesTheRelay(t *testing.T) {
 			t.Error(nameless.Load(), "hellos had no name")
 		}
 	})
+}
+
+// The peer goes on sending, so a device whose own packets are dropped hears the relay all the while.
+func TestABlockOfUDPInEitherDirectionSoonLeadsToTCP(t *testing.T) {
+	for name, match := range map[string]string{"outbound": "udp sport", "inbound": "udp dport"} {
+		t.Run(name, func(t *testing.T) {
+			closed(t, func(t *testing.T) {
+				r := startRelayAt(t, here)
+				server, phone := startMember(t, "server", "phone", r.at(here)), startMember(t, "phone", "server", r.at(here))
+				phone.reach(t, server.id, 10*time.Second)
+				drop(t, fmt.Sprint(match, " ", server.port()))
+				t.Log(phone.reach(t, server.id, 12*time.Second))
+			})
+		})
+	}
 }

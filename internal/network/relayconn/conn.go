@@ -221,7 +221,7 @@ func (c *Conn) takeLeave(now time.Time) {
 func (c *Conn) close(now time.Time) {
 	c.takeLeave(now)
 	c.active, c.confirmed, c.standing, c.held, c.pings = false, false, hop.Unreserved, nil, 0
-	c.silentSince, c.talliedAt, c.losing = time.Time{}, time.Time{}, losing{}
+	c.unansweredSince, c.talliedAt, c.losing = time.Time{}, time.Time{}, losing{}
 	c.dropStream()
 }
 
@@ -242,7 +242,7 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 	}
 	c.unmeasured++
 	if serial.Counter > c.highest {
-		c.highest, c.heardAt, c.silentSince, c.confirmed = serial.Counter, now, time.Time{}, true
+		c.highest, c.heardAt, c.confirmed = serial.Counter, now, true
 	}
 	judged, news := false, false
 	for f := range hop.Frames(frames) {
@@ -256,10 +256,7 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 		}
 		switch f.Type {
 		case hop.TypeStatus:
-			if status, ok := hop.ParseStatus(f.Body); ok {
-				c.heardBy(now, p.Peer)
-				c.noteStatus(now, status)
-			}
+			c.receiveStatus(now, p.Peer, f.Body)
 		case hop.TypeTally:
 			if tally, ok := hop.ParseTally(f.Body); ok {
 				c.noteTally(now, tally)
@@ -277,6 +274,17 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 	if c.held != nil {
 		c.release(now)
 	}
+}
+
+func (c *Conn) receiveStatus(now time.Time, from datagram.Endpoint, body []byte) {
+	s, ok := hop.ParseStatus(body)
+	if !ok {
+		return
+	}
+	if s.Stamp != 0 { // it answers a ping
+		c.heardBy(now, from)
+	}
+	c.noteStatus(now, s)
 }
 
 func (c *Conn) noteStatus(now time.Time, s hop.Status) {

@@ -125,6 +125,9 @@ func (c *Conn) worksAt(a relayaddr.Address) bool {
 // HeardAt is when the relay last sent anything.
 func (c *Conn) HeardAt() time.Time { return c.heardAt }
 
+// ReachedAt is when it last answered a ping, and so last showed that it hears the device.
+func (c *Conn) ReachedAt() time.Time { return c.reachedAt }
+
 // Check makes sure that the relay still answers, unless it just has or is being asked already.
 func (c *Conn) Check(now time.Time) {
 	due := c.pings == 0 && !now.Before(c.busyUntil) && (!c.confirmed || now.Sub(c.answeredAt) > timing.PingGap/2)
@@ -219,7 +222,7 @@ func (c *Conn) missed(now time.Time) {
 	c.hurt(now, timing.AckDelay) // circuits may leave a lossy leg before its losses have been counted
 	if c.pings >= pingsToFail {
 		if c.giveUp(now, c.silence()); !c.streamIsUntried(now) {
-			if c.stream != nil && c.heardAt.Before(c.streamAt) {
+			if c.stream != nil && c.reachedAt.Before(c.streamAt) {
 				c.fruitlessStreams++
 			}
 			c.dropStream()

@@ -44,8 +44,9 @@ type reach struct {
 	dialing  bool
 	// byTCP says that the relay's last answer came that way.
 	byTCP bool
-	// silentSince is the first ping since anything came from the relay.
-	silentSince time.Time
+	// Only the answer to a ping shows that a way works, since what others send may arrive where nothing can leave.
+	// reachedAt is the latest, however late it was, and unansweredSince the first ping after that.
+	reachedAt, unansweredSince time.Time
 	// dials counts those in a row that have failed. Each gets longer, in case the link is only slow.
 	dials int
 	// fruitlessStreams counts those that have brought nothing, or only refusals.
@@ -143,8 +144,9 @@ func (c *Conn) nextEndpoint() {
 	}
 }
 
-// heardBy settles on the way by which the relay has answered. On a slow link that may be one tried earlier.
+// heardBy settles on the way by which the relay has answered a ping. On a slow link that may be one tried earlier.
 func (c *Conn) heardBy(now time.Time, from datagram.Endpoint) {
+	c.reachedAt, c.unansweredSince = now, time.Time{}
 	if c.byTCP = from.Stream != nil; c.byTCP {
 		// A relay that works by UDP is heard at each keepalive. The network may have changed without notice.
 		c.set.udpBlocked = now.Sub(c.set.udpAt) > timing.RouteIdle
@@ -242,14 +244,14 @@ func (c *Conn) silence() string {
 	}
 }
 
-// considerStream tries TCP soon if UDP has never worked on this network, or last failed for this relay. Otherwise it waits for a long and total
-// silence, since a crowd that took congestion for a firewall would add its handshakes to the congestion.
+// considerStream tries TCP soon if UDP has never worked on this network, or last failed for this relay. Otherwise it waits until no ping
+// has been answered for long, since a crowd that took congestion for a firewall would add its handshakes to the congestion.
 func (c *Conn) considerStream(now time.Time) {
 	s := c.set
-	if c.silentSince.IsZero() {
-		c.silentSince = now
+	if c.unansweredSince.IsZero() {
+		c.unansweredSince = now
 	}
-	udpFails := c.pings > 1 && (s.udpAt.IsZero() || c.byTCP || now.Sub(c.silentSince) > timing.MinRelayRest)
+	udpFails := c.pings > 1 && (s.udpAt.IsZero() || c.byTCP || now.Sub(c.unansweredSince) > timing.MinRelayRest)
 	if s.Web != nil || udpFails || s.udpBlocked || now.Before(c.lossyUDP.until) {
 		c.dialStream(nil)
 	}
@@ -282,7 +284,7 @@ func (c *Conn) dialStream(trial []byte) {
 			if trial != nil {
 				c.lossyUDP.until = c.lossyUDP.notBefore
 			}
-			udpWorks := c.heardAt.After(began) && !now.Before(c.lossyUDP.until)
+			udpWorks := c.reachedAt.After(began) && !now.Before(c.lossyUDP.until)
 			if !c.active || udpWorks {
 				stream.Close()
 				return
@@ -329,7 +331,7 @@ func (c *Conn) useStream(now time.Time, stream *datagram.Stream) {
 // streamIsUntried reports whether a stream is new and has brought nothing yet. Its first answer may only be late, and
 // is what would tell the device how long to wait.
 func (c *Conn) streamIsUntried(now time.Time) bool {
-	return c.heardAt.Before(c.streamAt) && now.Sub(c.streamAt) < timing.Dial
+	return c.reachedAt.Before(c.streamAt) && now.Sub(c.streamAt) < timing.Dial
 }
 
 func (c *Conn) leaveStream(now time.Time) {
