@@ -57,6 +57,7 @@ func (s *batchSocket) Serve(handle func([]Packet)) {
 	pool, pace := plainReadings, new(moderator)
 	var own *reading
 	var alarm monitorAlarm
+	lost := overflows{room: s.readBuffer()}
 	streak := 0 // of reads, since the socket was last emptied or the reader gave way
 	if s.server {
 		memory, err := mapReadMemory()
@@ -74,6 +75,7 @@ func (s *batchSocket) Serve(handle func([]Packet)) {
 			defer pool.Put(r)
 		}
 		if errno := r.receive(fd); errno == unix.EAGAIN {
+			lost.emptied()
 			return true, nil
 		} else if errno != 0 {
 			return false, errno
@@ -85,11 +87,13 @@ func (s *batchSocket) Serve(handle func([]Packet)) {
 		}
 		if !s.server {
 			alarm.set(now)
+			lost.sift(packets)
 		}
 		handle(packets)
 		full := r.used == len(r.headers)
 		if streak += r.used; !full {
 			streak = 0
+			lost.emptied()
 		}
 		if paused := s.server && pace.pause(now, r.used, full); paused || streak >= serverReads {
 			streak = 0
@@ -106,6 +110,12 @@ func (s *batchSocket) Serve(handle func([]Packet)) {
 		})
 		return cmp.Or(closed, err)
 	})
+}
+
+// readBuffer is the size that the system has allowed, or zero if the socket is closed.
+func (s *batchSocket) readBuffer() (bytes int) {
+	_ = s.raw.Control(func(fd uintptr) { bytes, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF) })
+	return bytes
 }
 
 // isBulky reports whether a batch looks like a train that the kernel has had to cut up.

@@ -4,12 +4,15 @@ package mesh
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/strandline/strandline/internal/network/link"
 )
 
 // passOnlyTheName stands at one address as a proxy for another. It takes TLS for the relay's name, and counts what else comes.
@@ -72,4 +75,27 @@ func TestABlockOfUDPInEitherDirectionSoonLeadsToTCP(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Linux counts a packet with a bad checksum among those that a socket had no room for.
+func TestLossThatComesWithBadChecksumsLeadsToTCP(t *testing.T) {
+	closed(t, func(t *testing.T) {
+		r := startRelayAt(t, here)
+		server, phone := startMember(t, "server", "phone", r.at(here)), startMember(t, "phone", "server", r.at(here))
+		phone.reach(t, server.id, 10*time.Second)
+		drop(t, fmt.Sprint("udp length > 1000 udp dport ", phone.port()))
+		raw, err := net.Dial("ip4:udp", here)
+		check(t, err)
+		spoilt := make([]byte, 500)
+		for i, field := range []uint16{1, phone.port(), uint16(len(spoilt)), 1} {
+			binary.BigEndian.PutUint16(spoilt[2*i:], field)
+		}
+		eventually(t, 30*time.Second, "a large answer arrives", func() bool {
+			_, err := raw.Write(spoilt)
+			check(t, err)
+			phone.Send(server.id, link.Message{Lane: link.Urgent, Data: bytes.Repeat([]byte("?"), 3000)})
+			time.Sleep(100 * time.Millisecond)
+			return len(phone.echoes) > 0 && len((<-phone.echoes).message) == 3000
+		})
+	})
 }
