@@ -21,6 +21,7 @@ type batchSocket struct {
 	ipv6       bool
 	server     bool
 	sendTrains atomic.Bool
+	narrow     narrowPaths
 }
 
 func sharePort(_, _ string, raw syscall.RawConn) error {

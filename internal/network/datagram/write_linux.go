@@ -2,7 +2,11 @@ package datagram
 
 import (
 	"encoding/binary"
+	"hash/maphash"
+	"net/netip"
 	"sync"
+	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -29,25 +33,61 @@ func (s *batchSocket) Write(packets []Packet) {
 	defer writings.Put(w)
 	_ = s.raw.Control(func(fd uintptr) { // a closed socket loses them
 		for len(packets) > 0 {
-			n := min(len(packets), writeBatch)
-			s.send(fd, w.pack(s, packets[:n]))
-			packets = packets[n:]
+			packets = packets[s.send(fd, w, packets[:min(len(packets), writeBatch)]):]
 		}
 	})
 }
 
-func (s *batchSocket) send(fd uintptr, headers []header) {
-	for len(headers) > 0 {
+// send returns how many packets it is done with. It stops at a train that is refused, which the next call sends singly.
+func (s *batchSocket) send(fd uintptr, w *writing, packets []Packet) (done int) {
+	for headers := w.pack(s, packets); len(headers) > 0; {
 		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, fd, uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
-		if errno != 0 {
-			// The first one can't be sent. For a train, EIO means that the network card can't cut it up.
-			if errno == unix.EIO && headers[0].Iovlen > 1 {
-				s.sendTrains.Store(false)
-			}
-			n = 1
+		switch isTrain := headers[0].Iovlen > 1; {
+		case errno == 0:
+		case isTrain && errno == unix.EIO: // the network card can't cut trains up
+			s.sendTrains.Store(false)
+			return done
+		case isTrain && (errno == unix.EMSGSIZE || errno == unix.EINVAL): // older kernels give the latter
+			s.narrow.add(packets[done].Peer.Addr.Addr())
+			return done
+		default:
+			n = 1 // the first one can't be sent
+		}
+		for i := range n {
+			done += int(headers[i].Iovlen)
 		}
 		headers = headers[n:]
 	}
+	return done
+}
+
+// narrowPaths remembers the hosts for which a train was over the path's MTU. The kernel would split its packets, one by one.
+// A host is forgotten within a minute, or when another takes its place, which costs one more refusal.
+type narrowPaths struct {
+	marks atomic.Pointer[[256]atomic.Uint64]
+}
+
+var narrowSeed = maphash.MakeSeed()
+
+func markOf(host netip.Addr) uint64 {
+	return maphash.Comparable(narrowSeed, host) + uint64(time.Now().Unix()/60)
+}
+
+func (n *narrowPaths) add(host netip.Addr) {
+	if n.marks.Load() == nil {
+		n.marks.Store(new([256]atomic.Uint64))
+	}
+	mark := markOf(host)
+	n.marks.Load()[uint8(mark)].Store(mark)
+}
+
+func (n *narrowPaths) has(host netip.Addr) bool {
+	marks := n.marks.Load()
+	if marks == nil {
+		return false
+	}
+	mark := markOf(host)
+	return marks[uint8(mark)].Load() == mark
 }
 
 // trainLength counts the leading packets that can travel as one: to one peer, and of one size but for a shorter last.
@@ -72,7 +112,7 @@ func (w *writing) pack(s *batchSocket, packets []Packet) []header {
 		p, e, h := &packets[i], &w.envelopes[count], &w.headers[count]
 		control := e.controlBytes()[:0]
 		length := trainLength(packets[i:])
-		if length > 1 && s.sendTrains.Load() {
+		if length > 1 && s.sendTrains.Load() && !s.narrow.has(p.Peer.Addr.Addr()) {
 			var size [2]byte
 			binary.NativeEndian.PutUint16(size[:], uint16(len(p.Data)))
 			control = appendControl(control, unix.SOL_UDP, unix.UDP_SEGMENT, size)
