@@ -36,17 +36,19 @@ func TestARestoreBringsBackWhichMigrationItsFileHad(t *testing.T) {
 	}
 }
 
-func TestAMigrationRevokesAgainAfterARestore(t *testing.T) {
+func TestNotEvenAnAdminRepeatsAMigrationThatWasRestoredAway(t *testing.T) {
 	n := testkit.NewNetwork(t)
-	list := []strandline.Migration{
-		{Name: "1.sql", SQL: "-- strandline: grant insert:old to clerk\nCREATE TABLE old(x); ALTER TABLE old RENAME TO new"},
-		{Name: "2.sql", SQL: "-- strandline: revoke insert:old from clerk"},
-	}
+	list := []strandline.Migration{{Name: "1.sql", SQL: "CREATE TABLE payments AS SELECT 'eggs' AS note"}, {Name: "2.sql", SQL: "DELETE FROM payments"}}
 	between := migratedExport(n, list[0])
 	must(n.Root.Migrate(n.Ctx, list))
 	must(n.Root.Restore(n.Ctx, between))
-	n.Is(errOf(n.Root.Migrate(n.Ctx, list)), nil)
-	n.Shows(n.Root, "PRAGMA user_version", "[[2]]")
+	n.Is(errOf(n.Root.Migrate(n.Ctx, list)), strandline.ErrForbidden)
+	n.Shows(n.Root, "SELECT * FROM payments, pragma_user_version", "[[eggs 1]]")
+
+	// A strand that shares its folder with others catches up by hand.
+	must(n.Root.Batch(n.Ctx, testkit.Statements(list[1].SQL, "PRAGMA user_version = 2")))
+	must(n.Root.Migrate(n.Ctx, append(list, strandline.Migration{Name: "3.sql", SQL: "INSERT INTO payments VALUES ('milk')"})))
+	n.Shows(n.Root, "SELECT * FROM payments, pragma_user_version", "[[milk 3]]")
 }
 
 func TestAStrandWhoseSchemaSaysMainCanBeRestored(t *testing.T) {
@@ -86,13 +88,14 @@ func TestOnlyAnAdminMakesTheChangesOfRolesThatARestoredCountSkipped(t *testing.T
 
 	n.Is(errOf(ben.Migrate(n.Ctx, list)), strandline.ErrForbidden)
 	n.Is(errOf(n.Root.Migrate(n.Ctx, list[:3])), strandline.ErrInvalid)
-	for _, want := range []string{"[3.sql 4.sql 5.sql] insert:pay", "[5.sql] insert:pay"} {
+	for _, want := range []string{"[3.sql 4.sql 5.sql] insert:pay", "[6.sql] insert:pay"} {
 		applied := must(n.Root.Migrate(n.Ctx, list)).Applied
 		if got := fmt.Sprint(applied, " ", must(n.Root.Roles(n.Ctx))[0].Can); got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
 		n.Shows(n.Root, "SELECT * FROM pay, pragma_user_version", "[[5 5]]")
 		must(n.Root.Restore(n.Ctx, path))
+		list[4].Name = "6.sql"
 	}
 }
 

@@ -141,13 +141,17 @@ type Permit struct {
 }
 
 // PermitMigration checks all of a migration but its SQL and its turn, so that nothing can refuse it once that has committed.
-func (r *Roster) PermitMigration(m migration.Migration, holds caps.Set) (p Permit, err error) {
+func (r *Roster) PermitMigration(m migration.Migration, holds caps.Set) (Permit, error) {
+	if r.Migrations.hasRun(m.Place) { // or any old app, the admin's too, would undo the restore at its next start
+		return Permit{}, failure.New(failure.Forbidden, "it has run before, and the strand has since been taken back to an earlier state: "+
+			"delete it or, to run it again, give it and each later file a number above all that have run")
+	}
+	return r.permit(m, holds)
+}
+
+func (r *Roster) permit(m migration.Migration, holds caps.Set) (p Permit, err error) {
 	p = Permit{Caps: holds, place: m.Place, digest: m.Digest(), roles: r.Roles()}
 	signed := m.SignedBy(r.Migrations.Key)
-	if signed && r.Migrations.hasRun(m.Place) && !holds.Has(caps.Schema) { // or any old app would undo the admin's restore
-		return p, failure.New(failure.Forbidden, "it has run before, and an admin has since restored the strand to an earlier state: "+
-			"only a member with the %s capability can apply it again, unless it is given a number above all that have run", caps.Schema)
-	}
 	if signed {
 		p.Caps = caps.Of(caps.Write, caps.Schema)
 	} else if !holds.Has(caps.Schema) {
@@ -172,9 +176,6 @@ func (r *Roster) PermitMigration(m migration.Migration, holds caps.Set) (p Permi
 		p.Unheld = append(p.Unheld, slices.DeleteFunc(g.Takes.Tables(), func(table string) bool { return slices.Contains(held, table) })...)
 		p.roles[foldRole(g.Role)] = readable(can.ChangeTables(g.Gives, g.Takes))
 	}
-	if r.Migrations.hasRun(m.Place) { // its first run took those rights, and a restore leaves the roles alone
-		p.Unheld = nil
-	}
 	return p, checkRoles(p.roles)
 }
 
@@ -184,7 +185,7 @@ func (r *Roster) PermitSkipped(m migration.Migration, holds caps.Set, version in
 	if _, grants, _ := m.Compile(); len(grants) > 0 && !holds.Has(caps.Admin) {
 		return p, failure.New(failure.Forbidden, "the strand's tables came from a file that had had it, and its roles lack its changes: an admin must migrate the strand first")
 	}
-	if p, err = r.PermitMigration(m, holds); err != nil {
+	if p, err = r.permit(m, holds); err != nil {
 		return p, err
 	}
 	p.Unheld = nil // a later file may have dropped those
