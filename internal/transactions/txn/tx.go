@@ -188,6 +188,9 @@ func (t *Tx) RolledBack() error {
 		return nil
 	}
 	e := *cause
+	if err := t.Err(); e.Code == failure.Internal && (errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)) {
+		e.Code = failure.Invalid // as for any transaction that has ended; the context's own error would leave the outcome in doubt
+	}
 	e.Message = "an earlier error rolled the transaction back: " + e.Message
 	return &e
 }
