@@ -3,7 +3,10 @@ package strandline
 import (
 	"database/sql"
 	"database/sql/driver"
+	"errors"
+	"fmt"
 	"maps"
+	"math"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -14,7 +17,7 @@ import (
 // Statement is one SQL statement and its arguments.
 //
 // An argument is nil, an integer, a float, a bool, a string, a []byte, a time.Time (stored as RFC 3339 text in UTC),
-// a pointer to one of these, or a driver.Valuer.
+// a pointer to one of these, or a driver.Valuer. NaN, and a time outside the years 0 to 9999, are [ErrInvalid].
 type Statement struct {
 	SQL string `json:"sql"`
 	// Args binds parameters by position.
@@ -77,8 +80,16 @@ const timeFormat = "2006-01-02T15:04:05.000000000Z"
 
 func sqlValue(arg any) (any, error) {
 	value, err := driver.DefaultParameterConverter.ConvertValue(arg)
-	if t, ok := value.(time.Time); ok {
-		return t.UTC().Format(timeFormat), nil
+	switch v := value.(type) {
+	case time.Time:
+		if v = v.UTC(); v.Year() < 0 || v.Year() > 9999 {
+			return nil, fmt.Errorf("the time is in the year %d in UTC, and its text would sort wrongly: keep to the years 0 to 9999, or store a number", v.Year())
+		}
+		return v.Format(timeFormat), nil
+	case float64:
+		if math.IsNaN(v) {
+			return nil, errors.New("SQL has no NaN, and would store NULL: pass nil for that")
+		}
 	}
 	return value, err
 }

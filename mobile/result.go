@@ -1,6 +1,9 @@
 package mobile
 
 import (
+	"math/big"
+	"unicode/utf8"
+
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
 )
@@ -77,19 +80,34 @@ func (r *Result) Type(row, column int) (string, error) {
 // Integer returns a value that must be an integer.
 func (r *Result) Integer(row, column int) (int64, error) { return valueAs[int64](r, row, column) }
 
-// Real returns a value that must be a number.
+// Real returns a value that must be a number, and no integer that it would round.
 func (r *Result) Real(row, column int) (float64, error) {
 	if n, err := r.Integer(row, column); err == nil {
+		if _, accuracy := new(big.Float).SetInt64(n).Float64(); accuracy != big.Exact {
+			return 0, coded(failure.New(failure.Invalid, "row %d, column %d is an integer that Real would round: use Integer", row, column))
+		}
 		return float64(n), nil
 	}
 	return valueAs[float64](r, row, column)
 }
 
-// Text returns a value that must be text.
-func (r *Result) Text(row, column int) (string, error) { return valueAs[string](r, row, column) }
+// Text returns a value that must be text, in UTF-8.
+func (r *Result) Text(row, column int) (string, error) {
+	text, err := valueAs[string](r, row, column)
+	if !utf8.ValidString(text) {
+		return "", coded(failure.New(failure.Invalid, "row %d, column %d is text that is not UTF-8, which would be altered: "+
+			"use Blob, or select it with CAST(… AS BLOB)", row, column))
+	}
+	return text, err
+}
 
-// Blob returns a value that must be a blob.
-func (r *Result) Blob(row, column int) ([]byte, error) { return valueAs[[]byte](r, row, column) }
+// Blob returns a value that must be a blob, or text that isn't UTF-8.
+func (r *Result) Blob(row, column int) ([]byte, error) {
+	if text, _ := valueAs[string](r, row, column); !utf8.ValidString(text) {
+		return []byte(text), nil
+	}
+	return valueAs[[]byte](r, row, column)
+}
 
 func (r *Result) value(row, column int) (any, error) {
 	values, err := at(r.result.Rows, row, "row")

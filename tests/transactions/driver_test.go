@@ -2,8 +2,11 @@ package transactions_test
 
 import (
 	"context"
+	"database/sql"
 	"errors"
+	"math"
 	"testing"
+	"time"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/tests/internal/testkit"
@@ -90,14 +93,68 @@ func TestAScriptsSettingsDoNotReachThePoolsNextUser(t *testing.T) {
 	keysAre(true)
 }
 
-// This is expected to fail.
 func TestAQueryOfTheSettingsSeesThatItsConnectionHasForeignKeysOff(t *testing.T) {
-	db := testkit.NewNetwork(t).Root.DB()
-	defer db.Close()
-	db.SetMaxOpenConns(1)
-	must(db.Exec("PRAGMA foreign_keys = OFF"))
-	var on bool
-	if must(0, db.QueryRow("SELECT * FROM pragma_foreign_keys").Scan(&on)); !on {
-		t.Error(testkit.FaultIsGone)
+	n := testkit.NewNetwork(t)
+	must(n.Root.Exec(n.Ctx, "CREATE VIEW settings AS SELECT * FROM pragma_foreign_keys"))
+	must(n.Root.Exec(n.Ctx, "CREATE TABLE seen(v)"))
+	for level, opts := range [][]strandline.Option{nil, {strandline.Stale()}, {strandline.WithQueued()}, {strandline.Remote()}, {strandline.Optimistic()}} {
+		db := n.Root.DB(opts...)
+		defer db.Close()
+		db.SetMaxOpenConns(1)
+		must(db.Exec("PRAGMA foreign_keys = OFF; PRAGMA legacy_alter_table = ON"))
+		for _, query := range []string{
+			"SELECT * FROM pragma_foreign_keys", "SELECT * FROM main.PRAGMA_foreign_keys()", "SELECT * FROM settings", "SELECT NOT legacy_alter_table FROM pragma_legacy_alter_table",
+			"SELECT count(*) FROM (SELECT 1 AS foreign_keys) JOIN pragma_foreign_keys USING (foreign_keys)",
+		} {
+			exactOrRefused := func(row *sql.Row) {
+				var on bool
+				if err := row.Scan(&on); on || err != nil && !errors.Is(err, strandline.ErrInvalid) {
+					t.Errorf("at level %d, %s gave %t, %v", level, query, on, err)
+				}
+			}
+			for _, readOnly := range []bool{false, true} {
+				exactOrRefused(db.QueryRow(query))
+				tx := must(db.BeginTx(n.Ctx, &sql.TxOptions{ReadOnly: readOnly}))
+				exactOrRefused(tx.QueryRow(query))
+				n.Is(tx.Rollback(), nil)
+			}
+		}
+		must(db.Exec("INSERT INTO seen SELECT * FROM pragma_foreign_keys"))
 	}
+	n.Shows(n.Root, "SELECT DISTINCT v FROM seen", "[[0]]")
+	n.Is(errOf(n.Root.Query(n.Ctx, strandline.SQL("SELECT * FROM pragma_journal_mode"))), strandline.ErrInvalid)
+}
+
+func TestAnArgumentThatWouldBeAlteredIsRefused(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	db, newYork := n.Root.DB(), time.FixedZone("EST", -5*3600)
+	defer db.Close()
+	first, last := time.Date(0, 1, 1, 0, 0, 0, 0, time.UTC), time.Date(9999, 12, 31, 23, 59, 59, 999999999, time.UTC)
+	for _, arg := range []any{time.Date(9999, 12, 31, 23, 0, 0, 0, newYork), first.Add(-1), new(last.Add(1)), math.NaN(), float32(math.NaN())} {
+		n.Is(errOf(n.Root.Query(n.Ctx, strandline.SQL("SELECT ?", arg))), strandline.ErrInvalid)
+		n.Is(errOf(n.Root.Queue(n.Ctx, []strandline.Statement{strandline.SQL("DELETE FROM accounts WHERE :v", sql.Named("v", arg))})), strandline.ErrInvalid)
+		n.Is(errOf(db.Exec("SELECT ?", arg)), strandline.ErrInvalid)
+	}
+	var ordered bool
+	if n.Is(db.QueryRow("SELECT ?1 < ?2 AND ?2 < ?3 AND ?4 > 1e308", first, time.Now(), last, math.Inf(1)).Scan(&ordered), nil); !ordered {
+		t.Error("the first and last times don't enclose today")
+	}
+	n.Is(errOf(db.Exec("SELECT 1\x00; DELETE FROM accounts")), strandline.ErrSQL)
+}
+
+func TestATransactionThatAStatementsContextEndedSaysSo(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	must(n.Root.Exec(n.Ctx, "CREATE TABLE orders(id)"))
+	for _, opts := range [][]strandline.Option{nil, {strandline.Remote()}} {
+		db := n.Root.DB(opts...)
+		defer db.Close()
+		tx := must(db.Begin())
+		must(tx.Exec("INSERT INTO orders VALUES (1)"))
+		ctx, cancel := context.WithTimeout(n.Ctx, 200*time.Millisecond)
+		defer cancel()
+		n.Is(errOf(tx.ExecContext(ctx, "SELECT count(*) FROM generate_series(1, 1e12)")), context.DeadlineExceeded)
+		n.Is(errOf(tx.Exec("INSERT INTO orders VALUES (2)")), strandline.ErrInvalid)
+		n.Is(tx.Commit(), strandline.ErrInvalid)
+	}
+	n.Shows(n.Root, "SELECT count(*) FROM orders", "[[0]]")
 }

@@ -37,6 +37,21 @@ void test('a member', async t => {
     assert.deepEqual(await rows("SELECT hex(value) FROM things WHERE typeof(value) = 'text'"), [[''], ['EFBBBF6100C3A9F09F9880']])
   })
 
+  await t.test('is never given or sends altered text', async () => {
+    const got = await page.evaluate(async () => {
+      const latin = "CAST(x'5A6FEB' AS TEXT)", half = '😀'.slice(0, 1)
+      return [
+        await app.codeOf(device.query(`SELECT ${latin}`)),
+        await app.codeOf(device.transaction(tx => tx.query(`SELECT ${latin}`))),
+        await app.codeOf(device.query(app.sql`SELECT ${half}`)),
+        await app.codeOf(device.query(`SELECT '${half}'`)),
+        (await device.query(app.sql`SELECT ${'\uFFFD😀'} AS v`)).rows[0]?.v,
+        (await device.batch([`INSERT INTO things VALUES (${latin}) RETURNING value`, 'DELETE FROM things WHERE rowid = last_insert_rowid()']))[0]?.rows[0]?.value,
+      ]
+    })
+    assert.deepEqual(got, ['invalid', 'invalid', 'invalid', 'invalid', '\uFFFD😀', Uint8Array.of(0x5a, 0x6f, 0xeb)])
+  })
+
   await t.test('is refused arguments that SQL lacks, and goes on', async () => {
     const codes = await page.evaluate(() => Promise.all([
       ...[undefined, NaN, 2n ** 63n, new Date(), {}, [1], () => 1].map(value => device.run({ sql: 'SELECT ?', args: [value as never] })),

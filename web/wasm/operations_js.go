@@ -104,6 +104,9 @@ func resultsTo(reply light.Reply) []any {
 
 func read(d *light.Device, c call) (any, error) {
 	reply, err := d.Read(c.ctx, statementsIn(c.args)...)
+	for i := 0; err == nil && i < len(reply.Results); i++ {
+		err = failure.AtStatement(programs.CheckText(reply.Results[i].Rows), i+1)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -131,15 +134,22 @@ func migrate(d *light.Device, c call) (any, error) {
 }
 
 func watch(d *light.Device, c call) (any, error) {
-	return nil, d.Live().Watch(c.ctx, statementOf(c.args.Get("statement")), textIn(c.args, "keep"), func(a live.Answer) bool {
+	var altered error
+	err := d.Live().Watch(c.ctx, statementOf(c.args.Get("statement")), textIn(c.args, "keep"), func(a live.Answer) bool {
 		event := object{"trouble": failureTo(a.Trouble)}
 		if a.Result != nil {
-			result := resultTo(*a.Result, a.Position)
-			result["stale"], event["result"] = a.Stale, result
+			if err := programs.CheckText(a.Result.Rows); err == nil {
+				result := resultTo(*a.Result, a.Position)
+				result["stale"], event["result"] = a.Stale, result
+			} else if !a.Stale { // a kept result must not end the watch that would replace it
+				altered = err
+				return false
+			}
 		}
 		_, err := c.tell(event)
 		return err == nil
 	})
+	return nil, cmp.Or(altered, err)
 }
 
 func watchOutbox(d *light.Device, c call) (any, error) {
@@ -206,6 +216,9 @@ func runStep(ctx context.Context, t *txn.Tx, s programs.Statement) (any, error) 
 		return nil, err
 	}
 	r, err := t.Run(ctx, s)
+	if err == nil && !sqltext.Writes(s.SQL) {
+		err = programs.CheckText(r.Rows)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall/js"
 	"time"
+	"unicode/utf8"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/commit/outbox"
@@ -23,6 +24,8 @@ var (
 	uint8Array = js.Global().Get("Uint8Array")
 	bigInt     = js.Global().Get("BigInt")
 	toString   = js.Global().Get("Object").Get("prototype").Get("toString")
+
+	loneSurrogate = js.Global().Get("RegExp").New(`\p{Surrogate}`, "u")
 )
 
 // maxSafe is the largest integer that a JavaScript number tells from its neighbours.
@@ -48,9 +51,18 @@ func field(v js.Value, name, kind string) (_ js.Value, present bool) {
 
 func textIn(v js.Value, name string) string {
 	if text, ok := field(v, name, "String"); ok {
-		return text.String()
+		return textOf(text)
 	}
 	return ""
+}
+
+// textOf refuses half a surrogate pair, which Go's bridge turns into U+FFFD.
+func textOf(v js.Value) string {
+	text := js.Global().Call("String", v).String()
+	if strings.ContainsRune(text, utf8.RuneError) && loneSurrogate.Call("test", v).Bool() {
+		panic(badArgument("a string holds half a UTF-16 surrogate pair, which is no character: was it cut short?"))
+	}
+	return text
 }
 
 func numberIn(v js.Value, name string) float64 {
@@ -84,7 +96,7 @@ func statementsIn(v js.Value) []programs.Statement { return listIn(v, "statement
 
 func statementOf(v js.Value) programs.Statement {
 	if kind := kindOf(v); kind == "String" {
-		return programs.Statement{SQL: v.String()}
+		return programs.Statement{SQL: textOf(v)}
 	} else if kind != "Object" || v.Get("sql").IsUndefined() {
 		panic(badArgument("a statement must be a string, or an object with sql and args"))
 	}
@@ -116,7 +128,7 @@ func valueOf(v js.Value) any {
 	case "Boolean":
 		return v.Truthy()
 	case "String":
-		return js.Global().Call("String", v).String()
+		return textOf(v)
 	case "Uint8Array", "ArrayBuffer":
 		return bytesOf(v)
 	case "Number":
@@ -163,7 +175,9 @@ func valueTo(value any) any {
 			return bigInt.Invoke(strconv.FormatInt(v, 10))
 		}
 	case string:
-		if strings.HasPrefix(v, byteOrderMark) { // Go's bridge drops one
+		if !utf8.ValidString(v) { // see programs.CheckText
+			return bytesTo([]byte(v))
+		} else if strings.HasPrefix(v, byteOrderMark) { // Go's bridge drops one
 			return byteOrderMark + v
 		}
 	}
@@ -195,7 +209,7 @@ func unlessZero[T comparable](v T) any {
 
 func resultTo(r programs.Result, position uint64) object {
 	result := object{
-		"columns":      listTo(r.Columns, func(c programs.Column) any { return valueTo(c.Name) }),
+		"columns":      listTo(r.Columns, func(c programs.Column) any { return valueTo(wire.Text(c.Name)) }),
 		"rows":         listTo(r.Rows, func(row []any) []any { return listTo(row, valueTo) }),
 		"rowsAffected": r.RowsAffected, "position": position, "stale": false,
 	}

@@ -100,6 +100,9 @@ func (s *stream) chainAt(steps []hrana.Step, begin int) (c chain, ok bool) {
 // No second step may have one: @libsql/client leaves its promise unhandled, which ends a Node.js process.
 func (s *stream) runChain(ctx context.Context, c chain, steps []hrana.Step, outcomes []hrana.Outcome) {
 	reply, err := s.runAlone(ctx, c.statements, c.writes)
+	for i := 0; err == nil && !c.writes && i < len(c.steps); i++ {
+		err = failure.AtStatement(s.checkText(c.statements[i], reply.Results[i], &steps[c.steps[i]].Stmt), i+1)
+	}
 	s.concludeChain(c, reply, err, steps, outcomes)
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -58,6 +59,13 @@ func (s *stream) runRemotely(ctx context.Context, c chain, steps []hrana.Step, o
 	ctx = txn.WithoutRows(ctx, func(i int) bool { return steps[c.steps[i]].Stmt.NoRows })
 	results, err := s.tx.RunAll(programs.WithAllowance(ctx, room), c.statements)
 	for i, result := range results {
+		if altered := s.checkText(c.statements[i], result, &steps[c.steps[i]].Stmt); altered != nil {
+			if slices.ContainsFunc(c.statements[i:len(results)], writes) { // which the client will take to have been skipped
+				s.abort()
+			}
+			results, err = results[:i], altered
+			break
+		}
 		s.session.Observe(c.statements[i].SQL)
 		presented, untold := s.presentOpen(result, &steps[c.steps[i]].Stmt)
 		if untold != nil { // which has ended the transaction

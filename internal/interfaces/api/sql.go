@@ -29,10 +29,15 @@ func runSQL(ctx context.Context, c call, t jsonapi.Transaction) (any, error) {
 		reply, err = c.strand.Run(ctx, statements, opts...)
 		return err
 	}
-	if due := dueOf(c.Request); slices.ContainsFunc(statements, func(s strandline.Statement) bool { return sqltext.Writes(s.SQL) }) {
+	if due := dueOf(c.Request); slices.ContainsFunc(statements, writes) {
 		err = run(ctx)
 	} else {
 		err = due.limit(ctx, statements, run)
+		for i, r := range reply.Results {
+			if shown := t.Statements != nil || i == len(reply.Results)-1; shown && err == nil {
+				err = failure.AtStatement(programs.CheckText(r.Rows), i+1)
+			}
+		}
 	}
 	if err == nil || reply.Position != 0 {
 		setStamp(c.w.Header(), reply.Stamp)
@@ -49,6 +54,8 @@ func runSQL(ctx context.Context, c call, t jsonapi.Transaction) (any, error) {
 	}
 	return result, nil
 }
+
+func writes(s strandline.Statement) bool { return sqltext.Writes(s.SQL) }
 
 func queue(ctx context.Context, c call, t jsonapi.Transaction) (any, error) {
 	statements, opts, err := prepare(c, t)
@@ -126,9 +133,16 @@ func watch(_ context.Context, c call, query jsonapi.Statement) (any, error) {
 		return nil, err
 	}
 	return eventSource(func(ctx context.Context, e *events) error {
-		return relay(e, jsonapi.EventResult, c.strand.Watch(ctx, statementFrom(query), opts...), func(r *strandline.Result) jsonapi.Result {
-			return jsonapi.Result{Stamp: r.Stamp, Table: presentTable(r)}
-		})
+		for r, err := range c.strand.Watch(ctx, statementFrom(query), opts...) {
+			if err == nil {
+				err = programs.CheckText(r.Rows)
+			}
+			if err != nil {
+				return err
+			}
+			e.send(jsonapi.EventResult, jsonapi.Result{Stamp: r.Stamp, Table: presentTable(r)})
+		}
+		return nil
 	}), nil
 }
 

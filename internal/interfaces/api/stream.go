@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
+	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 	"github.com/strandline/strandline/internal/transactions/txn"
 )
@@ -210,10 +211,21 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 			result = reply.Results[0]
 		}
 	}
+	if err == nil {
+		err = s.checkText(statement, result, q)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return s.presentOpen(result, q)
+}
+
+// checkText refuses a query's result that the reply would alter. It is not for one that was part of a commit.
+func (s *stream) checkText(statement strandline.Statement, r *strandline.Result, q *hrana.Stmt) error {
+	if err := programs.CheckText(r.Rows); err != nil && !s.scripted && !q.NoRows && !sqltext.Writes(statement.SQL) {
+		return err
+	}
+	return nil
 }
 
 var (

@@ -101,6 +101,8 @@ func forbidRead(table string) *failure.Error {
 		return errPrivate(table)
 	case strings.EqualFold(table, "pragma_data_version"):
 		return forbidPragma("data_version", false)
+	case strings.EqualFold(table, "pragma_journal_mode"):
+		return failure.New(failure.Invalid, "pragma_journal_mode would describe a private file, and not the strand: send PRAGMA journal_mode")
 	}
 	return nil
 }

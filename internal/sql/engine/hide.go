@@ -18,33 +18,30 @@ var ownCatalogs = map[string]string{"sqlite_master": "tbl_name", "sqlite_schema"
 // withoutSystemTables rewrites a query of the schema so that it lists only the members' own objects. Migration tools
 // would otherwise try to drop the system's. A common table expression takes the catalog's name, which leaves the query's
 // own text, and so its column names, as they are. It returns "" if there is nothing to hide.
-func withoutSystemTables(sql string, s *sqltext.Shape) string {
+func withoutSystemTables(sql string, s *sqltext.Shape) (string, error) {
 	if s.Pragma == "table_list" && !s.HasValue {
 		sql = "SELECT * FROM pragma_table_list"
 	}
 	l := sqltext.Lexer{Text: sql}
 	l.SkipSemicolons()
 	start := l
-	if verb := l.Next(); s.Class != sqltext.ClassQuery || !verb.Is("select") && !verb.Is("with") {
-		return ""
+	if verb := l.Next(); s.Class != sqltext.ClassQuery || !verb.Is("select") && !verb.Is("with") && !verb.Is("values") {
+		return "", nil
 	}
-	var catalogs []string
-	for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
-		switch {
-		case t.Kind == sqltext.TokenString || len(t.Text) < len("sqlite_master"):
-		case ownCatalogs[t.Name()] != "" && !l.Accept("("):
-			catalogs = addName(catalogs, t.Name())
-		}
-	}
+	sql, catalogs, lists := catalogsIn(sql)
 	if catalogs == nil {
-		return ""
+		return "", nil
 	}
 	// The stand-in can't hide a column, so in a join its row id could clash with others' columns, or show in a *.
 	wantsRowID := mentions(sql, hiddenRowIDs...) && (readsSchemaAlone(sql) || qualifiesRowIDs(sql)) && !needsRealCatalog(sql, catalogs)
-	if wantsRowID {
+	switch {
+	case wantsRowID:
 		sql = withoutStars(sql)
-	} else if hasWord(sql, hiddenRowIDs...) {
-		return ""
+	case !hasWord(sql, hiddenRowIDs...):
+	case lists:
+		return "", errUnhidden
+	default:
+		return "", nil
 	}
 	for i, name := range catalogs {
 		columns := "*"
@@ -58,12 +55,37 @@ func withoutSystemTables(sql string, s *sqltext.Shape) string {
 		start.Accept("recursive") // a word that SQLite doesn't need
 		joint = ", "
 	}
-	return "WITH " + strings.Join(catalogs, ", ") + joint + sql[start.End:]
+	return "WITH " + strings.Join(catalogs, ", ") + joint + sql[start.End:], nil
+}
+
+var errUnhidden = failure.New(failure.Invalid, "the system's tables can't be left out of this query of the catalog, since it names a row id: "+
+	"name each row id's table and use no * or NATURAL, or read main.sqlite_schema WHERE tbl_name NOT GLOB '%s*'", sqltext.SystemPrefix)
+
+// catalogsIn finds the catalogs that a query names, and drops an empty list of arguments, which a stand-in can't take.
+// lists reports whether it reads one without naming its schema, which is how to ask for the system's tables too.
+func catalogsIn(sql string) (plain string, catalogs []string, lists bool) {
+	l, copied := sqltext.Lexer{Text: sql}, 0
+	var last sqltext.Token
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; last, t = t, l.Next() {
+		isData := t.Kind == sqltext.TokenString && !last.Is("from") && !last.Is("join")
+		if isData || len(t.Text) < len("sqlite_master") || ownCatalogs[t.Name()] == "" {
+			continue
+		}
+		if end := l.End; l.Accept("(") {
+			if last.Is(".") || !l.Accept(")") {
+				continue
+			}
+			plain, copied = plain+sql[copied:end]+" ", l.End
+		}
+		next := l
+		catalogs, lists = addName(catalogs, t.Name()), lists || !last.Is(".") && !next.Accept(".")
+	}
+	return plain + sql[copied:], catalogs, lists
 }
 
 // isNewlyHidden reports whether releases before [level.Strict] would show the system's tables to a query from which this one hides them.
 func (p *prepared) isNewlyHidden() bool {
-	return p.text != p.sql && p.Class == sqltext.ClassQuery && p.Pragma == "" && mentions(p.sql, hiddenRowIDs...) && withoutSystemTables(p.sql, &p.Shape) != ""
+	return p.text != p.sql && p.Class == sqltext.ClassQuery && p.Pragma == "" && mentions(p.sql, hiddenRowIDs...) && strings.HasPrefix(p.text, "WITH ")
 }
 
 // readsSchemaAlone reports whether a query has one FROM, with nothing in it but the schema table.

@@ -18,6 +18,18 @@ func forbidPragma(name string, hasValue bool) *failure.Error {
 	return nil
 }
 
+// settingTables show what a [sqltext.Session] keeps.
+var settingTables = []string{"pragma_foreign_keys", "pragma_legacy_alter_table"}
+
+// screenSettings keeps those from a transaction that only reads, which is not told its connection's settings.
+func (c *conn) screenSettings(p *prepared) error {
+	if p.readsSetting && c.readOnly {
+		return failure.New(failure.Invalid, "a read doesn't know its connection's settings, so it can't give one as a table: "+
+			"send PRAGMA foreign_keys, or PRAGMA legacy_alter_table, by itself")
+	}
+	return nil
+}
+
 const pragmaPrefix = "pragma_"
 
 // hidesPragma reports whether a table or view of this name would answer in place of a pragma's function.

@@ -32,6 +32,7 @@ type prepared struct {
 	sawTarget     bool      // the authorizer agrees with shape
 	setsRowID     bool      // an UPDATE of the hidden row id
 	inexact       bool      // it calls a function whose last bit depends on the processor
+	readsSetting  bool      // see screenSettings
 	searchTable   string    // the FTS5 table that it creates
 	analyses      string    // the script that PRAGMA optimize stands for
 	target        *table    // of an INSERT, once it has been looked up

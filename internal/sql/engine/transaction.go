@@ -137,7 +137,7 @@ func (c *conn) noteWrites(p *prepared) {
 // prepare returns a member's statement, which the caller must release. allow sees its shape before SQLite sees its text.
 func (c *conn) prepare(sql []byte, allow func(*conn, *sqltext.Shape) error) (*prepared, error) {
 	if p := c.members.touch(c.members.bySQL[string(sql)]); p != nil {
-		if err := allow(c, &p.Shape); err != nil {
+		if err := cmp.Or(allow(c, &p.Shape), c.screenSettings(p)); err != nil {
 			return nil, err
 		}
 		return p, nil
@@ -171,7 +171,8 @@ func (c *conn) prepare(sql []byte, allow func(*conn, *sqltext.Shape) error) (*pr
 	if err != nil {
 		return nil, err
 	}
-	if err = p.screenCompiled(tail); err == nil {
+	p.readsSetting = hasWord(p.sql, settingTables...) || slices.ContainsFunc(p.reads, func(name string) bool { return slices.Contains(settingTables, name) })
+	if err = cmp.Or(p.screenCompiled(tail), c.screenSettings(p)); err == nil {
 		err = c.screenPrivateTables(p)
 	}
 	if err == nil {
@@ -207,8 +208,9 @@ func (c *conn) interpret(p *prepared) error {
 			return err
 		}
 	}
-	p.text = cmp.Or(p.StandIn(), withoutSystemTables(p.sql, &p.Shape), p.sql)
-	return nil
+	hidden, err := withoutSystemTables(p.sql, &p.Shape)
+	p.text = cmp.Or(p.StandIn(), hidden, p.sql)
+	return err
 }
 
 // admit is how a statement that is about to run is allowed.

@@ -165,7 +165,7 @@ func TestRepliesRoundTrip(t *testing.T) {
 func TestWhatJSONCannotHold(t *testing.T) {
 	var w writer
 	w.values([]any{"a\xffb", math.NaN(), []byte{1}})
-	if want := `[{"type":"text","value":"a` + "\uFFFD" + `b"},{"type":"null"},{"type":"blob","base64":"AQ"}]`; string(w.Buf) != want {
+	if want := `[{"type":"blob","base64":"Yf9i"},{"type":"null"},{"type":"blob","base64":"AQ"}]`; string(w.Buf) != want {
 		t.Errorf("got %s, want %s", w.Buf, want)
 	}
 }

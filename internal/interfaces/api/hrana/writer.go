@@ -22,7 +22,7 @@ type writer struct {
 
 func (w *writer) raw(s string) { w.Buf = append(w.Buf, s...) }
 
-// string writes s. JSON can't carry bytes that aren't UTF-8, though SQLite's text can hold them.
+// string writes a name or a message. JSON can't carry bytes that aren't UTF-8.
 func (w *writer) string(s string) {
 	if !utf8.ValidString(s) {
 		s = strings.ToValidUTF8(s, "\uFFFD")
@@ -39,12 +39,12 @@ func (w *writer) optional(s string) {
 	}
 }
 
-// separate writes the comma that goes before every element of an array but the first.
 func (w *writer) drain() {
 	_, _ = w.sink.Write(w.Buf) // it fails only if the client has gone
 	w.Buf = w.Buf[:0]
 }
 
+// separate writes the comma that goes before every element of an array but the first.
 func (w *writer) separate(i int) {
 	if w.sink != nil && len(w.Buf) >= 64<<10 {
 		w.drain()
@@ -65,8 +65,12 @@ func (w *writer) value(v any) {
 	case float64:
 		w.float(v)
 	case string:
+		if !utf8.ValidString(v) { // Hrana has no other way to carry its bytes
+			w.value([]byte(v))
+			return
+		}
 		w.raw(`{"type":"text","value":`)
-		w.string(v)
+		w.Str(v)
 		w.raw(`}`)
 	case []byte:
 		w.raw(`{"type":"blob","base64":"`)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/go-faster/jx"
 
@@ -17,7 +18,7 @@ import (
 // Values is a row, or positional arguments: each nil, int64, float64, string or []byte.
 //
 // In JSON they keep their types. A float always has a point or an exponent, and a blob is {"base64": "…"}.
-// True and false are read as 1 and 0.
+// Text that isn't UTF-8 is {"base64": "…", "text": true}. True and false are read as 1 and 0.
 type Values []any
 
 // Named holds arguments by name, written as [Values] are.
@@ -126,16 +127,28 @@ func encodeValue(e *jx.Encoder, v any) error {
 			e.Raw(hrana.AppendFloat(make([]byte, 0, 32), v))
 		}
 	case string:
-		e.StrEscape(v)
+		if utf8.ValidString(v) {
+			e.StrEscape(v)
+		} else {
+			encodeBytes(e, []byte(v), true)
+		}
 	case []byte:
-		e.ObjStart()
-		e.FieldStart("base64")
-		e.Base64(append([]byte{}, v...)) // a nil slice would be written as null
-		e.ObjEnd()
+		encodeBytes(e, v, false)
 	default:
 		return fmt.Errorf("a %T is not a SQL value", v)
 	}
 	return nil
+}
+
+func encodeBytes(e *jx.Encoder, b []byte, isText bool) {
+	e.ObjStart()
+	e.FieldStart("base64")
+	e.Base64(append([]byte{}, b...)) // a nil slice would be written as null
+	if isText {
+		e.FieldStart("text")
+		e.Bool(true)
+	}
+	e.ObjEnd()
 }
 
 var errNotValue = errors.New(`a SQL value is null, a boolean, a number, a string or {"base64": "…"}`)
@@ -179,13 +192,13 @@ func (b *valueBudget) value(d *jx.Decoder) (any, error) {
 	case jx.Number:
 		return decodeNumber(d)
 	case jx.Object:
-		return decodeBlob(d)
+		return decodeBytes(d)
 	default:
 		return nil, errNotValue
 	}
 }
 
-// decodeNumber reads a number as SQLite reads a literal: as an integer if it is written as one and fits.
+// decodeNumber reads a number as SQLite reads a literal: as an integer if it is written as one and fits. But it rounds no integer.
 func decodeNumber(d *jx.Decoder) (any, error) {
 	text, err := d.Raw()
 	if err != nil {
@@ -197,26 +210,38 @@ func decodeNumber(d *jx.Decoder) (any, error) {
 		}
 	}
 	f, err := strconv.ParseFloat(string(text), 64)
+	// JavaScript writes a large float as its shortest digits, and then zeros.
+	if !bytes.ContainsAny(text, ".eE") && string(text) != strconv.FormatFloat(f, 'f', -1, 64) && string(text) != strconv.FormatFloat(f, 'f', 0, 64) {
+		return nil, fmt.Errorf("the integer %.40s doesn't fit in 64 bits, and would be rounded: send it as a string, or with a point", text)
+	}
 	if math.IsInf(f, 0) {
 		return f, nil
 	}
 	return f, err
 }
 
-func decodeBlob(d *jx.Decoder) (any, error) {
+func decodeBytes(d *jx.Decoder) (any, error) {
 	var blob []byte
-	err := eachField(d, func(name string) error {
-		if name != "base64" {
-			return d.Skip()
-		}
-		text, err := d.StrBytes()
-		if err == nil {
-			blob, err = base64.StdEncoding.AppendDecode([]byte{}, text)
+	isText := false
+	err := eachField(d, func(name string) (err error) {
+		switch name {
+		case "base64":
+			var encoded []byte
+			if encoded, err = d.StrBytes(); err == nil {
+				blob, err = base64.StdEncoding.AppendDecode([]byte{}, encoded)
+			}
+		case "text":
+			isText, err = d.Bool()
+		default:
+			err = d.Skip()
 		}
 		return err
 	})
-	if err != nil || blob == nil {
+	switch {
+	case err != nil || blob == nil:
 		return nil, errNotValue
+	case isText:
+		return string(blob), nil
 	}
 	return blob, nil
 }
