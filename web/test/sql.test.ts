@@ -42,7 +42,7 @@ void test('a member', async t => {
       const latin = "CAST(x'5A6FEB' AS TEXT)", half = '😀'.slice(0, 1)
       return [
         await app.codeOf(device.query(`SELECT ${latin}`)),
-        await app.codeOf(device.transaction(tx => tx.query(`SELECT ${latin}`))),
+        await app.codeOf(device.transaction(tx => tx.run(`SELECT ${latin}`))),
         await app.codeOf(device.query(app.sql`SELECT ${half}`)),
         await app.codeOf(device.query(`SELECT '${half}'`)),
         (await device.query(app.sql`SELECT ${'\uFFFD😀'} AS v`)).rows[0]?.v,

@@ -115,6 +115,7 @@ var verbs = map[sqlite3.AuthorizerActionCode]caps.Verb{
 func (p *prepared) note(action sqlite3.AuthorizerActionCode, name, detail, schema, inner string) {
 	switch action {
 	case sqlite3.AUTH_READ:
+		p.readsCatalogRowID = p.readsCatalogRowID || detail == "ROWID" && ownCatalogs[caps.Fold(name)] != ""
 		if p.reads = addName(p.reads, caps.Fold(name)); inner != "" {
 			p.nestedUses = addName(p.nestedUses, caps.Fold(name+"."+detail))
 		}

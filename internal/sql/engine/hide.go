@@ -18,7 +18,7 @@ var ownCatalogs = map[string]string{"sqlite_master": "tbl_name", "sqlite_schema"
 // withoutSystemTables rewrites a query of the schema so that it lists only the members' own objects. Migration tools
 // would otherwise try to drop the system's. A common table expression takes the catalog's name, which leaves the query's
 // own text, and so its column names, as they are. It returns "" if there is nothing to hide.
-func withoutSystemTables(sql string, s *sqltext.Shape) (string, error) {
+func (c *conn) withoutSystemTables(sql string, s *sqltext.Shape) (string, error) {
 	if s.Pragma == "table_list" && !s.HasValue {
 		sql = "SELECT * FROM pragma_table_list"
 	}
@@ -38,10 +38,14 @@ func withoutSystemTables(sql string, s *sqltext.Shape) (string, error) {
 	case wantsRowID:
 		sql = withoutStars(sql)
 	case !hasWord(sql, hiddenRowIDs...):
-	case lists:
+	case !lists:
+		return "", nil
+	case needsRealCatalog(sql, catalogs):
 		return "", errUnhidden
 	default:
-		return "", nil
+		if err := c.screenCatalogRowIDs(sql); err != nil {
+			return "", err
+		}
 	}
 	for i, name := range catalogs {
 		columns := "*"
@@ -60,6 +64,18 @@ func withoutSystemTables(sql string, s *sqltext.Shape) (string, error) {
 
 var errUnhidden = failure.New(failure.Invalid, "the system's tables can't be left out of this query of the catalog, since it names a row id: "+
 	"name each row id's table and use no * or NATURAL, or read main.sqlite_schema WHERE tbl_name NOT GLOB '%s*'", sqltext.SystemPrefix)
+
+// screenCatalogRowIDs asks SQLite whether any row id that a query names is a catalog's.
+func (c *conn) screenCatalogRowIDs(sql string) error {
+	trial := &prepared{text: sql}
+	if _, err := c.compile(trial, &c.members); err != nil {
+		return err
+	}
+	if trial.release(); trial.readsCatalogRowID {
+		return errUnhidden
+	}
+	return nil
+}
 
 // catalogsIn finds the catalogs that a query names, and drops an empty list of arguments, which a stand-in can't take.
 // lists reports whether it reads one without naming its schema, which is how to ask for the system's tables too.

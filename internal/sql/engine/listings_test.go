@@ -20,6 +20,7 @@ func TestASchemaInTheOrderOfItsMakingHasNoSystemTables(t *testing.T) {
 	s.want(`SELECT 2.*length(name) = 2 FROM sqlite_schema ORDER BY rowid`, "1 1")
 	s.exec(`CREATE TABLE objects(oid, name); INSERT INTO objects VALUES(77, 'a')`)
 	for _, join := range []string{`NATURAL JOIN sqlite_schema`, `JOIN sqlite_schema USING (name)`} {
+		s.want(`SELECT oid, type FROM objects `+join, "77|table")
 		s.want(`SELECT "oid", type FROM objects `+join, "77|table")
 	}
 }
@@ -43,8 +44,8 @@ func TestAQueryOfTheCatalogThatWouldListSystemTablesIsRefused(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE a(v); INSERT INTO a VALUES(1); CREATE TABLE objects(oid, name)`)
 	for _, sql := range []string{
 		`SELECT * FROM sqlite_schema m, a ORDER BY m.rowid`,
-		`SELECT oid, type FROM objects NATURAL JOIN sqlite_schema`,
-		`SELECT oid, type FROM objects JOIN sqlite_schema USING (name)`,
+		`SELECT (SELECT max(rowid) FROM sqlite_schema) FROM a`,
+		`SELECT (SELECT max(oid) FROM pragma_table_list) FROM a`,
 		`SELECT name FROM (SELECT name, rowid FROM sqlite_master UNION ALL SELECT name, rowid FROM sqlite_temp_master)`,
 		`SELECT main.sqlite_master.name FROM sqlite_master, a ORDER BY a.rowid`,
 		`SELECT sqlite_master.name FROM sqlite_schema, a ORDER BY a.rowid`,
@@ -65,4 +66,5 @@ func TestTheCatalogHidesSystemTablesHoweverItIsSpelt(t *testing.T) {
 	s.want(`SELECT name FROM pragma_table_list( )WHERE name NOT LIKE 'sqlite%'`, "a")
 	s.want(`SELECT name FROM pragma_table_list('a')`, "a")
 	s.want(`SELECT 'sqlite_master', rowid FROM a`, "")
+	s.want(`SELECT (SELECT count(*) FROM sqlite_schema), (SELECT max(rowid) IS NULL FROM a)`, "1|1")
 }

@@ -46,6 +46,8 @@ type prepared struct {
 	// What its triggers, and its views, use: columns as TABLE.COLUMN, and functions as NAME().
 	nestedUses []string
 
+	readsCatalogRowID bool
+
 	noting        *prepared // see compileNoting
 	notesIDs      bool      // it is such a form
 	givesNoID     bool      // and so needs no such form

@@ -208,7 +208,7 @@ func (c *conn) interpret(p *prepared) error {
 			return err
 		}
 	}
-	hidden, err := withoutSystemTables(p.sql, &p.Shape)
+	hidden, err := c.withoutSystemTables(p.sql, &p.Shape)
 	p.text = cmp.Or(p.StandIn(), hidden, p.sql)
 	return err
 }
