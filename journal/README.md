@@ -35,6 +35,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Rivals and turns](rivals-and-turns.md)
 - [Turns for remote transactions](remote-turns.md)
 - [Guards that flip](guards.md)
+- [Exact, or refused](exact-or-refused.md)
 - [A connection serves transactions or lone writes](transactions-or-lone-writes.md)
 - [Counts and row ids that are read late](late-effects.md)
 - [Paying from far behind](remote-transactions.md)

@@ -456,6 +456,10 @@ Models that had made none of these changes judged them, by reading unless a row 
 | `TestAServerlessClientThatStatesNoURLBeginsNothing` becomes `TestTheServerlessClientBeginsNothingWhereItMayWriteAlone` | It also demands that what follows a refused `BEGIN` is refused, so it ends each with `COMMIT` or `ROLLBACK` | Not yet judged |
 | `TestAClientThatStatesItsURLNeverSplitsATransaction` becomes `TestAClientAtTheURLForTransactionsNeverSplitsOne`. It, `TestNoLostReplyLetsTheRestOfATransactionCommitAlone`, `TestAClientThatCannotSeeItsCommitFailStaysInItsTransaction`, `TestTheServerlessClientCanPrepareItsWayOut` and the transactions of clients/js/{serverless,ended}.test.js connect at `tx/` | They were redirected there. Their lone statements use a second connection, or a transaction. The faults are the same | Not yet judged |
 | `TestNoRefusalInsideATransactionLetsTheRestCommitAlone` runs at `tx/` and `mixed/`. `TestWhatTheServerlessClientLinesUpBehindAFailedBeginDoesNotCommitAlone`, `TestNothingCommitsBehindABeginWhoseStrandCouldNotBeOpened`, `TestTheServerlessClientKeepsNoSettingForALaterCall` and their twins in serverless.test.js run at `mixed/` | They need both kinds on one connection. At `tx/` the new rule would pass them even with no hold | Not yet judged |
+| `TestAQueryOfTheSettingsSeesThatItsConnectionHasForeignKeysOff` is no longer expected to fail | It demands 0 or `invalid`, at each level and in each kind of transaction | Not yet judged |
+| `TestAJoinWithAStarAndARowIDListsNoSystemTables` (expected to fail), `TestAQueryOfTheCatalogByRowIDMayNameItsColumnsInEveryWay` and one case of `TestAJoinThatNamesARowIDListsNoSystemTables` become `TestAQueryOfTheCatalogThatWouldListSystemTablesIsRefused` | Those forms saw the system's tables, and are now refused | Not yet judged |
+| `TestAMigrationRevokesAgainAfterARestore` is deleted. `TestAFailedMigrationChangesNoRoleAndARestoredStrandMigratesAgain` and `TestOnlyAnAdminMakesTheChangesOfRolesThatARestoredCountSkipped` give their repeated files new numbers | No migration runs twice under one number, which `TestNotEvenAnAdminRepeatsAMigrationThatWasRestoredAway` demands | Not yet judged |
+| `TestWhatJSONCannotHold` demands a blob, where it demanded U+FFFD | Text is never altered | Not yet judged |
 
 ### The outbox
 

@@ -10,7 +10,6 @@ Recovery, history and pools:
 - In `database/sql`, after a statement's context ends, its transaction's later calls give `internal`.
 - Seen twice: a removed admin who had recovered, and then made a direct write on that history, didn't show `removed` within a minute of the old voter's return. With only a queued write it does.
 - By reading, an export doesn't carry the owners of keys that an earlier restore brought, so a repeat may run after a second recovery. And an eviction never finishes beside a relay that is dead for good.
-- A `time.Time` past the year 9999 comes back as text.
 - A lone old host that returns after a guest's recovery keeps that guest.
 Seen once each, with no script:
 - Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.
@@ -19,7 +18,6 @@ Seen once each, with no script:
 - A voter that restarted 6 s after its pool had followed a successor reached no relay (at bdce1856).
 
 From reading:
-- An admin's own old application applies a bad migration again after it has been restored away.
 - A strand that can't be opened pins the node's log until it is evicted or forgotten.
 
 Not tried: strands near 8 GiB; operators' commands on failing or hung disks; a sleeper behind a full relay after a removal.
