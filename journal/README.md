@@ -117,6 +117,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Consent: silence proves nothing](consent.md)
 - [The rules that a recovery keeps](recovery-rules.md)
 - [Closing a history: a recovery is a transaction](closing.md)
+- [A check names the state that it was made on](checks-name-their-state.md)
 - [Tenures: pages record their descent](tenures.md)
 - [What a recovery or a restore can't know](recovery-limits.md)
 - [Recovery keys, device names and the founder's vote](recovery-keys.md)

@@ -467,3 +467,13 @@ Models that had made none of these changes judged them, by reading unless a row 
 |---|---|
 | `TestTheLatestDismissedCommitsOutlastRestarts` dismisses 298 writes for 266, and demands 288 entries that count all 298. It demanded 256, with the rest dropped, which was the bug | not yet judged |
 | `TestAwaitingADismissedWriteSparesThoseThatARecoveryHasLost` deletes the dismissed write's trace. A write that is listed again now stays `maybe_undone` and asks nobody, so only one with no trace still sends the cancellation that the test is about. Its faults and assertions are the same | not yet judged |
+
+### Choices, removals and outlines
+
+| Change | Why, and what replaces it | Verdict |
+|---|---|---|
+| `TestADeviceThatAGivenUpRecoveryAdmittedAgainKeepsItsWritesInOrder` fails again for a late commit | a6a709f9 had it log a true bug, which is now fixed | Not yet judged |
+| `TestAGuestIsBarredThoughItsHostCrashesAsItLeaves` is added | 384ed960 had replaced `TestAGuestIsBarredBeforeItsHostLeavesIt` with a test that doesn't crash. With the eviction's note planted after the leaving, the new one fails 3 runs of 3 | Not yet judged |
+| `outvoted`, in the pools' tests of clocks, loses the 5 s that a72c966f added | The wait wasn't needed | Not yet judged |
+| `TestAChoiceKeepsOutStorageThatTheOtherHistoryRemoved` and `TestTwoRemovalsAtOnceLeaveAHolderOfAllTheHistory` are no longer expected to fail | They demand the fix. In the first, the stolen device writes and removes all through the choice | Not yet judged |
+| `TestAStrandThatHasGoneOnIsNotAbandonedForADeadRecovery`, `TestHostsThatARecoveryHasRemovedKeepTheirLaterCommits`, `TestAHostThatOnlyTheLosingHistoryRemovedCanBeAddedAgain`, and three tests of pools that go back to the old history, choose with `Readmit` | The plain choice now stops there, and they first demand that it does. `chooseOldWithoutClosing` adds `Readmit` only if it is asked for | Not yet judged |
