@@ -161,8 +161,10 @@ func (c Config) open(metrics *registrations) (*node.Node, error) {
 	}
 	if err != nil {
 		metrics.clear()
+		return nil, err
 	}
-	return n, err
+	n.Pool().Memory().Follow(memory.RecentLimit)
+	return n, nil
 }
 
 // Close hands over any leadership, stops the node and releases its data folder.

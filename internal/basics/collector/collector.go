@@ -62,8 +62,7 @@ func TuneForRelay() { tune(func(now, _ heap) int64 { return now.modestGarbage() 
 
 // TuneForNode is TuneForRelay, except that a busy host of many strands takes more memory, and a quiet node gives it back.
 func TuneForNode() {
-	limit := memory.Limit()
-	if tune(func(now, last heap) int64 { return now.fit(now.garbageForNode(last), limit) }) {
+	if tune(func(now, last heap) int64 { return now.fit(now.garbageForNode(last), memory.RecentLimit()) }) {
 		returnMemoryWhenQuiet()
 	}
 }

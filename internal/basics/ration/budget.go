@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -49,9 +50,12 @@ type Owner struct {
 
 // Budget shares a node's memory among the work that takes much of it. A nil Budget has no limit. It is safe for concurrent use.
 type Budget struct {
-	shared, alone int64
+	// limit is the bytes that the process may have, and source gives that afresh, if it is set.
+	limit  atomic.Int64
+	source atomic.Pointer[func() int64]
 
-	mu sync.Mutex
+	mu     sync.Mutex
+	shared int64
 	// taken is the part of shared that is in use. owed is what replies hold besides, and owedModestly the modest ones' part of that.
 	taken, owed, owedModestly int64
 
@@ -92,8 +96,33 @@ func NewBudget(limit int64) *Budget {
 	if limit == 0 || limit == math.MaxInt64 {
 		return nil
 	}
-	shared := max(limit/sharedPart, leastShared)
-	return &Budget{shared: shared, alone: max(limit-shared, leastAlone), idle: map[*Claim]time.Time{}}
+	b := &Budget{shared: sharedOf(limit), idle: map[*Claim]time.Time{}}
+	b.limit.Store(limit)
+	return b
+}
+
+func sharedOf(limit int64) int64 { return max(limit/sharedPart, leastShared) }
+
+// Follow has the budget ask for its limit whenever a claim grows. What has been granted stays so.
+func (b *Budget) Follow(limit func() int64) {
+	if b != nil {
+		b.source.Store(&limit)
+	}
+}
+
+// alone brings the limit up to date, and returns the most that one claim may have.
+func (b *Budget) alone() int64 {
+	limit := b.limit.Load()
+	if source := b.source.Load(); source != nil {
+		if now := (*source)(); now != limit && now != math.MaxInt64 { // that is no reading at all
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			limit, b.shared = now, sharedOf(now)
+			b.limit.Store(now)
+			b.serve()
+		}
+	}
+	return max(limit-sharedOf(limit), leastAlone)
 }
 
 // Held returns the bytes of all claims.
@@ -141,7 +170,7 @@ func (b *Budget) set(c *Claim, bytes int64, onFloor bool) {
 	} else if f.holder == c {
 		f.holder = nil
 	}
-	c.bytes = bytes
+	c.bytes, c.modest = bytes, b.isModest(bytes)
 	b.count(c, bytes)
 }
 
@@ -149,7 +178,7 @@ func (b *Budget) count(c *Claim, bytes int64) {
 	switch {
 	case bytes == 0, c.hasFloor():
 	case c.isDebt:
-		if b.owed += bytes; b.isModest(c.bytes) {
+		if b.owed += bytes; c.modest {
 			b.owedModestly += bytes
 		}
 		b.debts.add(c.owner.Strand, bytes)

@@ -44,6 +44,7 @@ type Claim struct {
 	served        chan struct{}
 	released      bool
 	makesReply    bool
+	modest        bool // by the limit when it was counted, which may have changed since
 	evict         func()
 }
 
@@ -69,7 +70,7 @@ func (c *Claim) Grow(ctx context.Context, bytes int64, patience time.Duration) e
 	if c == nil {
 		return nil
 	}
-	if bytes > c.budget.alone && tooMuch[c.kind] != nil {
+	if bytes > c.budget.alone() && tooMuch[c.kind] != nil {
 		return tooMuch[c.kind]
 	}
 	served, err := c.ask(bytes, patience > 0)
