@@ -4,7 +4,7 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/mtibben/confusables"
+	"go.mau.fi/util/confusable"
 	"golang.org/x/text/unicode/norm"
 )
 
@@ -34,8 +34,8 @@ func skeleton(name string) string {
 			return -1
 		}
 		return r
-	}, norm.NFKC.String(confusables.Skeleton(name))) // NFKC alone would make a sigma of the lunate one, which looks like C
-	return ownDots.Replace(confusables.Skeleton(strings.Join(strings.Fields(visible), " ")))
+	}, norm.NFKC.String(confusable.Skeleton(name))) // NFKC alone would make a sigma of the lunate one, which looks like C
+	return ownDots.Replace(confusable.Skeleton(strings.Join(strings.Fields(visible), " ")))
 }
 
 // A dot above these letters takes the place of their own.

@@ -16,7 +16,7 @@ func TestNoNameCanPassForAnother(t *testing.T) {
 	w.link("root", Offer{Kind: NewMember, Name: "Zo\u00eb"})
 	l := w.link("root", member(""))
 	for _, name := range []string{
-		"Jose\u0301", "JOSE\u0301", "Ben\u2800", "B\ufe0fen", "Ben\u3164", "Be\u034fn", "\u0412\u0435n", "\uff22en", "AIi", "Mary\u2800Ann", "Zoe\u0308",
+		"Jose\u0301", "JOSE\u0301", "Ben\u2800", "B\ufe0fen", "Ben\u3164", "Be\u034fn", "\u0412\u0435n", "\uff22en", "AIi", "A\u04cfi", "A\u200cli", "Be\u200dn", "Mary\u2800Ann", "Zoe\u0308",
 		"\u03f9arol Price", "Carol Pri\u03f2e", "Carol Pri\u0307ce", "Carol Pr\u0131\u0307ce",
 	} {
 		w.is(w.do("eve", Redeem(l, key("eve"), name)), failure.Invalid)
@@ -49,4 +49,14 @@ func TestLinksThatPromisedNamesWhichLookAlikeStillWork(t *testing.T) {
 	}))
 	w.ok(w.redeem("amie", first))
 	w.ok(w.redeem("arnie", second))
+}
+
+func TestANameMayHaveJoinersInsideIt(t *testing.T) {
+	w := newWorld(t)
+	for i, name := range []string{"نیک\u200cنام", "ප්\u200dරියා", "Ana 👩\u200d🌾", "അവന്\u200d"} {
+		w.ok(w.do(fmt.Sprint(i), Redeem(w.link("root", member("")), key(fmt.Sprint(i)), name)))
+	}
+	for _, name := range []string{"\u200c", "\u200dEve", "Eve \u200c", "E\u200c\u200cve", "E\u200bve", "E\u202eve"} {
+		w.refuses("root", Offer{Kind: NewMember, Name: name}, failure.Invalid)
+	}
 }

@@ -30,7 +30,12 @@ func memberID(origin []byte) string {
 // tidyName tidies a name, which may be empty. Names are shown to others, so they can't hold terminal escapes.
 func tidyName(name string) (string, error) {
 	name = strings.Join(strings.Fields(name), " ")
-	hidden := func(r rune) bool { return !unicode.IsPrint(r) || r == utf8.RuneError }
+	last := ' '
+	hidden := func(r rune) bool {
+		joins := unicode.Is(unicode.Join_Control, r) && last != ' ' && unicode.IsPrint(last) // as Persian, Sinhala and emoji need
+		last = r
+		return !joins && !unicode.IsPrint(r) || r == utf8.RuneError
+	}
 	if utf8.RuneCountInString(name) > maxName || strings.ContainsFunc(name, hidden) {
 		return "", failure.New(failure.Invalid, "a name has at most %d characters, all printable", maxName)
 	}
