@@ -55,7 +55,8 @@ type Config struct {
 	// Name the services that your members' phones use. See journal/wake-ups.md.
 	PushOrigins []string
 	// TrustDisk says that the disk never goes back beneath its file system, and is never cloned there. A storage device
-	// then votes after a reboot, or after any start on a system other than Linux, without waiting for a voter that is away.
+	// then votes after a reboot, or after any start on a system other than Linux, without waiting for a voter that is away,
+	// and a strand's only storage device commits with no relay in reach.
 	// Over a simulated year, that took three home machines from 98.7% available to 99.7%, and a server with two laptops
 	// that are shut down daily from 22% to 52%. Three servers gained nothing. It is off because one restored snapshot of
 	// a trusted disk can lose acknowledged commits. Turn it on for a laptop or a bare machine whose disk is never imaged,

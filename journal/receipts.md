@@ -1,6 +1,7 @@
 # An only voter's commit waits for a relay
 
-**Decision:** an only voter acknowledges a write once a relay has taken a mark from after that write's sync. With no relay in reach it goes on without.
+**Decision:** an only voter acknowledges a write once a relay has taken a mark from after that write's sync. With no relay in reach it refuses.
+At first it went on without, which the sections before [the last](#it-no-longer-goes-on-without) describe.
 `internal/trust/witness/receipts.go` has the argument.
 
 ## The problem
@@ -77,3 +78,38 @@ Waiting for it has not been built. A write can wait for two rounds of three trip
 ## Tests
 
 `TestAnOnlyVoterThatIsRolledBackPastItsLastAnswerIsNoticed` and `TestAMachineThatIsResumedFromItsMemoryFindsItsLaterMark` fail without this. `TestAnOnlyVoterThatLosesPowerAtAnyMomentOfACommitGoesOn` and `TestAnOnlyVoterWaitsOnceForRelaysThatAreGone` guard the other side.
+
+## It no longer goes on without
+
+The first form let a timeout permit. With its relay down for one payment, or over 2 s away, an only voter acknowledged anyway, and a rollback then lost that payment unseen. Both showed on real processes.
+"Why it can't wait for ever" above rests on a choice, that a laptop commits offline by default. That choice has been reversed: the laptop's owner says `--trust-disk`, and a strand with no other device or no relay commits alone.
+
+| Question | Chosen | What lost, and why |
+|---|---|---|
+| How is a refusal made final? | A gate before the sequencer. If no relay has taken a mark in the last second, one is filed first, and the write is refused unlogged if that fails | Only deleting the fallbacks: every write of an outage entered the log, got `unknown_outcome`, and committed hours later. Holding the probe instead: a read's probe proves the leader for 2 s too, so a write after a read slipped by |
+| Is the mark read before it is filed? | No. The filing already replaces only a mark that has been judged | Keeping the read cost a round trip for each commit, and at 3 s two rounds outlasted a request |
+| Which relays count? | The strand's listed ones, by key | Any relay of the node, as before. One that came with a later strand could be the only witness, and a disk from before that wouldn't know to ask it. And one strand's dead relay would hold up all after a reboot |
+| Where is "hear every relay" enforced? | In the roll call, whose outcome is saved with the seat | In `Checked`, as the trial had it. That lasts one run, so a reboot and then a kill would pass on the machine's memory |
+| All relays answer, and none has a mark | Wait for `vouch`. The disk's id records that, so a new mark and a restart don't wash it out | Going on, as before, which lost the commit |
+| A strand of one device | It waits for no relay | Waiting while one answers. That is the old fallback under another name. The price is that such a strand's rollback is noticed only beyond the mark's lag of a second, where it was noticed at once |
+| All relays are dead for good | `--trust-disk` for one start, and change them | Letting a new relay witness the change: a disk from before it would ask only the old ones, so it needs a person's word either way |
+| A relay's disk hangs | After 2 s it refuses marks | Silence. A device files nothing else at a relay while its mark waits, so its other records would have lapsed |
+| A relay of the fifth release | It counts, though it saves a second late | Nothing tells it from a new one, and refusing it would stop commits during an upgrade |
+
+Fresh reads of a running only voter still ask no relay. They can be stale only beside a running clone, and asking would add a round trip to each.
+
+One wrong turn: the gate first called the sequencer under its lock. A refusal to the device itself is delivered at once, and its courier's next submission then deadlocked.
+
+### What it costs
+
+Real processes on four busy cores, with a Python client over HTTP and a Python proxy for the delay. One run each; "before" is the fifth release.
+
+| Round trip to the relay | One writer's median, before; after | A write after a pause | Commits a second of 32 writers |
+|---|---|---|---|
+| None added | 3.9; 3.2 ms | 5.3; 7.6 ms | 1,513; 1,554, which is the client's limit |
+| 20 ms | 46; 25 ms | 46; 49 ms | 387; 622 |
+
+So the relay's sync costs about a millisecond here, twice after a pause, and dropping the read gains a round trip. A relay whose syncs take 10 ms would add those.
+When the round trip jumped to 3 s, five writes took 13, 6, 3, 6 and 3 s, and all committed. After a reboot at that distance the first took 20 s.
+
+The simulator and the lab had never rolled an only voter back. Both now do so past a relay's outage, where no mark can accuse it, and demand every acknowledged commit.

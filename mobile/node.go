@@ -30,8 +30,9 @@ type Config struct {
 	// RelayedOnly forbids direct connections.
 	RelayedOnly bool
 	// TrustDisk says that the device's disk never goes back to a snapshot, as an emulator's may. If it is one of three or
-	// more storage devices, it then votes after the app has restarted without waiting for one that is away. It is off
-	// because one restored snapshot of a trusted disk can lose acknowledged commits. See journal/restarts.md.
+	// more storage devices, it then votes after the app has restarted without waiting for one that is away. If it is the
+	// only one, it commits with no relay in reach. It is off because one restored snapshot of a trusted disk can lose
+	// acknowledged commits. See journal/restarts.md.
 	TrustDisk bool
 	// TimeoutMillis bounds each call that takes no time limit of its own. The default is 30 seconds.
 	TimeoutMillis int64

@@ -24,9 +24,16 @@ type unwitnessed struct{ link.Network }
 
 func (unwitnessed) Publish([32]byte, []string, []byte) {}
 
-// openSaving opens a node that can save the commits which it has to give up.
+// openSaving opens a node that can save the commits which it has to give up. If it is an only voter, whose relay has no
+// mark, its operator vouches for it, truly or not.
 func openSaving(e *testkit.Errands, disk vfs.FS) *strandline.Node {
-	return openThrough(e, disk, func(n link.Network) link.Network { return unwitnessed{n} })
+	n := openThrough(e, disk, func(n link.Network) link.Network { return unwitnessed{n} })
+	for _, s := range n.Strands() {
+		if status := must(s.Status(e.Context())); !slices.ContainsFunc(status.Storage, func(d string) bool { return d != status.Device }) {
+			_, _ = s.Vouch(e.Context()) // evidence of an old disk outweighs it
+		}
+	}
+	return n
 }
 
 // openTrusted is openSaving for a node that takes a rollback for no more than a restart, and so gives positions out again.

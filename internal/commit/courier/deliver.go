@@ -308,6 +308,9 @@ func (m *machine) verdicts(now time.Time, from ids.Device, list *wire.Verdicts) 
 		m.deposed(from)
 	}
 	for _, d := range touched {
+		if list.GetUnwitnessed() && from == d.sentTo { // the voter has spent the search itself
+			d.refusals, d.refusedAt = d.refusals+1, time.Time{}
+		}
 		m.proceed(now, d)
 	}
 }

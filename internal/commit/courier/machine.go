@@ -170,7 +170,7 @@ func (m *machine) measureDelay() {
 }
 
 // searchEnds returns when a search for a quorum that began at a time is given up. An only voter that waits for
-// its relay is a majority, and will soon lead with or without it, so the search counts from when that last said so.
+// its relay is a majority, and is likely to lead soon, so the search counts from when that last said so.
 func (m *machine) searchEnds(began time.Time) time.Time {
 	if m.relayAwaitedAt.After(began) {
 		began = earliest(m.relayAwaitedAt, began.Add(timing.Pursuit-timing.Search))
@@ -192,6 +192,8 @@ func (m *machine) noQuorum(now time.Time) error {
 			"a relay is letting in a crowd, and no majority has been reached yet; this device is still in line, so try again")
 	case room.full > 0:
 		return room.failure(failure.NoQuorum)
+	case m.isUnwitnessed(now):
+		return ErrUnwitnessed
 	case m.onlyBusy(now):
 		return m.errBusy()
 	case answering >= council.Majority(m.council):

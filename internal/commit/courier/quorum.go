@@ -126,7 +126,7 @@ func (m *machine) standing(now time.Time, from ids.Device, s *wire.Standing) boo
 	m.answers[from] = answer{s, r, now, follows}
 	if s.GetAwaitsRelay() && len(m.council.GetDevices()) == 1 {
 		m.relayAwaitedAt = now
-	} else if s.GetDisowned() {
+	} else if s.GetDisowned() || s.GetUnwitnessed() {
 		m.relayAwaitedAt = time.Time{}
 	}
 	if s.GetCrowded() && s.GetLeading() && s.GetTerm() >= m.route.term {

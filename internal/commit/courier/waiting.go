@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/trust/council"
@@ -18,6 +19,22 @@ type Wait struct {
 // VouchAdvice says what can be done about a [Wait].
 const VouchAdvice = "Bring every storage device online. Or, if the disk of the one that waits was not restored, rolled back or cloned, " +
 	"say so with `strandline vouch` there"
+
+// ErrUnwitnessed is the refusal of an only voter whose relays don't witness its disk.
+var ErrUnwitnessed = failure.New(failure.NoQuorum, "the strand's only storage device needs one of its relays to witness each commit, "+
+	"and after a reboot all of them to say that its disk is not an old one, but they have not. "+
+	"Bring them back, or after a reboot say so with `strandline vouch` there. "+
+	"If its disk is never restored from a snapshot or cloned, start it with --trust-disk, and it needs no relay")
+
+// isUnwitnessed reports whether the only voter has just said that its relays have failed it.
+func (m *machine) isUnwitnessed(now time.Time) bool {
+	voters := council.Devices(m.council)
+	if len(voters) != 1 {
+		return false
+	}
+	a := m.answers[voters[0]]
+	return a.GetUnwitnessed() && now.Sub(a.at) < timing.Search
+}
 
 // Explain says what the voter, which is given a name, is waiting for.
 func (w Wait) Explain(voter string) string {

@@ -186,6 +186,9 @@ func (h *head) cut() error {
 	b.base, b.cutAt = *h.pages, h.lastCut
 	*h.pages = layers{count: b.changes.Count}
 	// Handing a small batch over would only add a waking, unless there is SQL to run meanwhile.
+	if b.rosterChanged && h.RosterAhead != nil {
+		h.RosterAhead(h.roster)
+	}
 	small := len(b.changes.Pages) <= maxPagesProposedInPlace
 	if h.flights.takeOff(b, small && !h.heavy) {
 		h.propose(b)

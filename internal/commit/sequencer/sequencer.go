@@ -52,6 +52,8 @@ type Options struct {
 	Panicked func(error)
 	// Propose appends to the log. After it has failed once it always fails.
 	Propose func(data []byte) (index uint64, err error)
+	// RosterAhead is given the roster after each batch that changes it, before that is proposed. It may be nil.
+	RosterAhead func(*roster.Roster)
 	// Abandon is called if the sequencer can't go on.
 	Abandon func()
 	// Short is called when a transaction has been refused because this machine lacks the means to run it.

@@ -247,6 +247,10 @@ func (h *upheaval) settle() (voters []*device, shared *worldRelay) {
 		}
 		h.Log("the storage devices share", shared.host)
 		for _, d := range h.storage {
+			if voters := d.strand().Membership().GetCouncil(); len(voters.GetDevices()) == 1 && council.Has(voters, d.id) {
+				_, err := d.strand().Vouch(h.Context()) // after a reboot, an only voter would wait for every relay
+				h.must(err)
+			}
 			if d.strand().Admission().Joined() {
 				d.commitsWithin(findingTime(time.Hour))
 			}

@@ -185,7 +185,10 @@ func TestAnOnlyVotersBackupWaitsForTheRelayThatSawItsLaterWork(t *testing.T) {
 				}
 				d.stop()
 				d.fs = original
-				d.start()
+				if d.start(); !relayReturns { // to the original too, this is a reboot
+					d.wantUnwitnessed(d.tryRead)
+					r.setAllDown(false)
+				}
 				d.awaitCount(1)
 			})
 		})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,9 +17,37 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
+
+// runWitnessed is runRelayed for an only voter whose strand has a second device, which is away.
+func runWitnessed(t *testing.T, prepare func(*device, *node.Config), test func(*cluster, *relays)) {
+	t.Helper()
+	runRelayed(t, 1, prepare, func(c *cluster, r *relays) {
+		c.addSleeper()
+		test(c, r)
+	})
+}
+
+func (c *cluster) addSleeper() {
+	c.join("write").stop()
+	time.Sleep(5 * time.Second)
+}
+
+// wantUnwitnessed demands a prompt refusal that says what to do.
+func (d *device) wantUnwitnessed(what func() error) {
+	d.Helper()
+	began := time.Now()
+	if err := what(); !errors.Is(err, failure.NoQuorum) || !strings.Contains(err.Error(), "--trust-disk") || time.Since(began) > 5*time.Second {
+		d.Fatalf("after %v it gave %v", time.Since(began), err)
+	}
+}
+
+func (d *device) tryIncrement() error { _, err := d.exec(increment); return err }
+func (d *device) tryRead() error      { _, err := d.count(strand.Fresh); return err }
 
 func (r *relays) setAllDown(down bool) {
 	for i := range r.addresses {
@@ -52,19 +81,19 @@ func TestAnOnlyVoterThatIsRolledBackPastItsLastAnswerIsNoticed(t *testing.T) {
 			d.stop()
 			r.setAllDown(true)
 			d.start()
-			d.commitsWithin(time.Minute)
+			d.wantUnwitnessed(d.tryIncrement)
 			time.Sleep(10 * time.Minute)
 			r.setAllDown(false)
 		},
 		"after an outage": func(d *device, r *relays) {
 			r.setAllDown(true)
-			d.timeCommit()
+			d.wantUnwitnessed(d.tryIncrement)
 			time.Sleep(10 * time.Minute)
 			r.setAllDown(false)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+			runWitnessed(t, nil, func(c *cluster, r *relays) {
 				d := c.devices[0]
 				before(d, r)
 				old := d.snapshot()
@@ -80,7 +109,7 @@ func TestAnOnlyVoterThatIsRolledBackPastItsLastAnswerIsNoticed(t *testing.T) {
 }
 
 func TestAnOnlyVoterThatLosesPowerAtAnyMomentOfACommitGoesOn(t *testing.T) {
-	runRelayed(t, 1, nil, func(c *cluster, _ *relays) {
+	runWitnessed(t, nil, func(c *cluster, _ *relays) {
 		d := c.devices[0]
 		for after := time.Duration(0); after < 16*oneWay; after += oneWay {
 			s, program := d.strand(), d.program(increment)
@@ -93,19 +122,151 @@ func TestAnOnlyVoterThatLosesPowerAtAnyMomentOfACommitGoesOn(t *testing.T) {
 	})
 }
 
-func TestAnOnlyVoterWaitsOnceForRelaysThatAreGone(t *testing.T) {
+func TestAStrandOfOneDeviceNeedsNoRelay(t *testing.T) {
 	runRelayed(t, 1, nil, func(c *cluster, r *relays) {
 		d := c.devices[0]
 		r.setAllDown(true)
-		if took := d.timeCommit(); took > 2500*time.Millisecond {
-			c.Error("the first commit took", took)
-		}
 		for pause := time.Millisecond; pause < time.Hour; pause *= 2 {
-			time.Sleep(pause)
 			if took := d.timeCommit(); took > oneWay {
 				c.Errorf("after %v a commit took %v", pause, took)
 			}
+			time.Sleep(pause)
 		}
+		d.crash()
+		d.start()
+		d.mustExec(increment)
+		d.invite("write")
+		d.mustExec(increment)
+	})
+}
+
+func TestAnOnlyVoterWithNoRelayInReachRefusesForGoodAndQueues(t *testing.T) {
+	for name, before := range map[string]func(*device){
+		"while it runs":  func(*device) {},
+		"after a read":   func(d *device) { d.wantCount(strand.Fresh, 0) },
+		"after a kill":   func(d *device) { d.killProcess(); d.start() },
+		"after a reboot": func(d *device) { d.crash(); d.start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWitnessed(t, nil, func(c *cluster, r *relays) {
+				d := c.devices[0]
+				r.setAllDown(true)
+				before(d)
+				for pause := time.Millisecond; pause < 10*time.Minute; pause *= 8 {
+					d.wantUnwitnessed(d.tryIncrement)
+					time.Sleep(pause)
+				}
+				d.queue(increment)
+				time.Sleep(time.Minute)
+				d.wantCount(strand.Stale, 0)
+				r.setAllDown(false)
+				time.Sleep(time.Minute)
+				d.wantCount(strand.Fresh, 1)
+			})
+		})
+	}
+}
+
+func TestAWriteThatLosesItsRelayOnTheWayIsInDoubtAndHoldsNoOtherThere(t *testing.T) {
+	runWitnessed(t, nil, func(c *cluster, r *relays) {
+		d := c.devices[0]
+		d.mustExec(increment)
+		r.setAllDown(true)
+		if err := d.tryIncrement(); !errors.Is(err, failure.UnknownOutcome) {
+			c.Fatal("the write gave", err)
+		}
+		d.wantUnwitnessed(d.tryIncrement)
+		if d.wantCount(strand.Fresh, 1); d.warnsOf("disk") {
+			c.Error("it blames its disk:", d.strand().Status().Warnings)
+		}
+		r.setAllDown(false)
+		time.Sleep(time.Minute)
+		d.wantCount(strand.Fresh, 2)
+	})
+}
+
+func TestTheCommitThatAdmitsASecondDeviceIsWitnessed(t *testing.T) {
+	runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+		d, link := c.devices[0], c.devices[0].invite("write")
+		r.setAllDown(true)
+		ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
+		defer cancel()
+		if _, err := c.newDevice().node.Join(ctx, link, "phone"); err == nil {
+			c.Error("it has joined")
+		}
+		members, err := d.strand().Roster()
+		if c.must(err); len(members.Devices) != 1 {
+			c.Error("the strand has", len(members.Devices), "devices")
+		}
+	})
+}
+
+func TestAfterARebootAnOnlyVoterHearsEveryRelayOrItsOperator(t *testing.T) {
+	for name, mend := range map[string]func(*device, *relays){
+		"the relay returns": func(_ *device, r *relays) { r.setDown(1, false); time.Sleep(2 * time.Minute) },
+		"vouch":             func(d *device, _ *relays) { _, err := d.strand().Vouch(d.Context()); d.must(err) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWitnessed(t, nil, func(c *cluster, r *relays) {
+				d := c.devices[0]
+				r.setDown(1, true)
+				d.killProcess()
+				d.start()
+				d.mustExec(increment) // the machine's memory has proved the disk
+				for _, stop := range []func(){d.crash, d.killProcess} {
+					stop()
+					d.start()
+					d.wantUnwitnessed(d.tryRead)
+					time.Sleep(time.Hour)
+					d.wantUnwitnessed(d.tryIncrement)
+				}
+				mend(d, r)
+				d.mustExec(increment)
+				d.wantCount(strand.Fresh, 2)
+			})
+		})
+	}
+}
+
+func TestATrustedDiskNeedsNoRelayAndCanChangeDeadOnes(t *testing.T) {
+	var trusted atomic.Bool
+	runWitnessed(t, func(_ *device, config *node.Config) { config.TrustDisk = trusted.Load() }, func(c *cluster, r *relays) {
+		d := c.devices[0]
+		restart := func(trust bool) { d.crash(); trusted.Store(trust); d.start() }
+		r.setAllDown(true)
+		restart(true)
+		d.mustExec(increment)
+		fresh := relayaddr.Address{HostPort: "new.test:1", Key: ids.Device{9}, Weight: 1}.String()
+		ops := [][]byte{roster.AddRelay(fresh)}
+		for _, dead := range r.addresses {
+			ops = append(ops, roster.RemoveRelay(dead))
+		}
+		for _, op := range ops {
+			_, err := d.strand().Submit(c.Context(), strand.Request{Op: op})
+			c.must(err)
+		}
+		time.Sleep(10 * time.Second)
+		restart(false)
+		d.commitsWithin(10 * time.Second)
+	})
+}
+
+func TestAnotherStrandsRelayNeitherWitnessesAnOnlyVoterNorHoldsItUp(t *testing.T) {
+	runWitnessed(t, nil, func(c *cluster, r *relays) {
+		d := c.devices[0]
+		_, err := d.strand().Submit(c.Context(), strand.Request{Op: roster.RemoveRelay(r.addresses[0])})
+		c.must(err)
+		_, err = d.node.Create(c.Context(), "z", node.CreateOptions{})
+		c.must(err)
+		time.Sleep(5 * time.Second)
+		r.setDown(1, true)
+		r.setDown(2, true)
+		d.wantUnwitnessed(d.tryIncrement)
+		r.setAllDown(false)
+		r.setDown(0, true)
+		d.crash()
+		d.start()
+		d.commitsWithin(10 * time.Second)
 	})
 }
 
@@ -129,6 +290,9 @@ func TestAMachineThatIsResumedFromItsMemoryFindsItsLaterMark(t *testing.T) {
 		t.Run(fmt.Sprint(voters, " voters"), func(t *testing.T) {
 			runRelayed(t, voters, nil, func(c *cluster, r *relays) {
 				d := c.devices[0]
+				if voters == 1 {
+					c.addSleeper()
+				}
 				if r.showLaterWork(d); voters > 1 { // an only voter need not even notice the pause
 					c.devices[1].crash()
 					d.node.Suspend()
@@ -163,7 +327,7 @@ func TestAMachineThatIsResumedBetweenReadingAndFilingItsMarkIsNoticed(t *testing
 	for _, raises := range []uint64{1, 2, 1000} { // the first two are counts that the resumed machine reaches too
 		t.Run(fmt.Sprint(raises, " raises"), func(t *testing.T) {
 			var then atomic.Pointer[func()]
-			runRelayed(t, 1, func(_ *device, config *node.Config) {
+			runWitnessed(t, func(_ *device, config *node.Config) {
 				connect := config.Connect
 				config.Connect = func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
 					network, err := connect(key, h)
@@ -182,28 +346,33 @@ func TestAMachineThatIsResumedBetweenReadingAndFilingItsMarkIsNoticed(t *testing
 	}
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/receipts.md.
 func TestARelayThatIsThreeSecondsAwayWitnessesAnOnlyVoter(t *testing.T) {
-	runRelayed(t, 1, nil, func(c *cluster, r *relays) {
-		d := c.devices[0]
-		r.delay.Store(int64(3 * time.Second))
-		old := d.snapshot()
-		d.mustExec(increment)
-		d.crash()
-		d.fs = old
-		d.start()
-		time.Sleep(time.Minute)
-		if n, err := d.count(strand.Fresh); n != 0 || err != nil {
-			c.Error(faultIsGone)
-		}
-	})
+	for _, rolledBack := range []bool{true, false} {
+		t.Run(fmt.Sprint("rolled back ", rolledBack), func(t *testing.T) {
+			runWitnessed(t, nil, func(c *cluster, r *relays) {
+				d := c.devices[0]
+				r.delay.Store(int64(3 * time.Second))
+				old := d.snapshot()
+				d.mustExec(increment)
+				if d.crash(); rolledBack {
+					d.fs = old
+				}
+				d.start()
+				if time.Sleep(time.Minute); rolledBack {
+					d.wantNoQuorum()
+				} else {
+					d.wantCount(strand.Fresh, 1)
+				}
+			})
+		})
+	}
 }
 
 func TestAnOnlyVotersFirstCallAfterARestartWaitsForADistantRelay(t *testing.T) {
 	for delay := 200 * time.Millisecond; delay < 2500*time.Millisecond; delay += 300 * time.Millisecond {
 		for name, stop := range map[string]func(*device){"stop": (*device).stop, "kill": (*device).killProcess, "reboot": (*device).crash} {
 			t.Run(fmt.Sprint(name, " at ", delay), func(t *testing.T) {
-				runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+				runWitnessed(t, nil, func(c *cluster, r *relays) {
 					d := c.devices[0]
 					r.delay.Store(int64(delay))
 					stop(d)
@@ -221,7 +390,7 @@ func TestAnOnlyVotersFirstCallAfterARestartWaitsForADistantRelay(t *testing.T) {
 func TestAnOnlyVoterWaitsForARelayThatAnswersWithinTwoSeconds(t *testing.T) {
 	for _, delay := range []time.Duration{700 * time.Millisecond, 1200 * time.Millisecond, 1600 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
-			runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+			runWitnessed(t, nil, func(c *cluster, r *relays) {
 				d := c.devices[0]
 				d.crash()
 				r.delay.Store(int64(time.Hour)) // the first question waits for a handshake, and runs out
@@ -229,7 +398,7 @@ func TestAnOnlyVoterWaitsForARelayThatAnswersWithinTwoSeconds(t *testing.T) {
 				time.Sleep(time.Second)
 				r.delay.Store(int64(delay))
 				for range 3 {
-					if took := d.timeCommit(); took < 3*delay {
+					if took := d.timeCommit(); took < 2*delay {
 						c.Fatal("a commit did not wait for its mark, and took", took)
 					}
 				}
@@ -264,7 +433,7 @@ func TestAnOnlyVoterAsksADistantRelayThoughANearOneHasAnswered(t *testing.T) {
 	for _, trip := range []time.Duration{800 * time.Millisecond, 1200 * time.Millisecond, 1800 * time.Millisecond} {
 		for _, rolledBack := range []bool{true, false} {
 			t.Run(fmt.Sprint(trip, " rolled back ", rolledBack), func(t *testing.T) {
-				runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+				runWitnessed(t, nil, func(c *cluster, r *relays) {
 					d := c.devices[0]
 					r.setDown(0, true)
 					r.setDown(1, true)
@@ -297,7 +466,7 @@ func TestAnOnlyVoterAsksADistantRelayThoughANearOneHasAnswered(t *testing.T) {
 func TestAnOnlyVoterThatItsRelayHasAccusedRefusesInTime(t *testing.T) {
 	for delay := time.Duration(0); delay < 2*time.Second; delay += 300 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
-			runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+			runWitnessed(t, nil, func(c *cluster, r *relays) {
 				d := c.devices[0]
 				old := d.snapshot()
 				d.mustExec(increment)

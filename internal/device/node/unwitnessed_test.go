@@ -3,23 +3,9 @@ package node_test
 import (
 	"testing"
 	"time"
-
-	"github.com/strandline/strandline/internal/strands/strand"
 )
 
-// An only voter that is rolled back or cloned where nothing can show it is outside the fault model: see journal/restarts.md.
-// Its tests pass only for as long as the commit is lost, so that the manual can't claim less or more than is true.
-
 const faultIsGone = "the fault is gone: have this test demand that, and take the fault out of the manual"
-
-// wantIncrementLost passes if a fresh read lacks the one increment that has been acknowledged.
-func (d *device) wantIncrementLost() {
-	d.Helper()
-	time.Sleep(time.Minute)
-	if n, err := d.count(strand.Fresh); err != nil || n != 0 {
-		d.Errorf("it read %d, %v: %s", n, err, faultIsGone)
-	}
-}
 
 // wantIncrementKept demands a refusal while the first voter, which alone has the commit, is away, and the commit once it is back.
 func (c *cluster) wantIncrementKept() {
@@ -58,7 +44,7 @@ func TestAnOnlyVoterThatIsRolledBackWithNoMarkInReachLosesNoCommit(t *testing.T)
 		"its relays have lost them": func(r *relays, i int) { r.restart(i, false) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+			runWitnessed(t, nil, func(c *cluster, r *relays) {
 				d := c.devices[0]
 				old := d.snapshot()
 				d.mustExec(increment)
@@ -68,27 +54,32 @@ func TestAnOnlyVoterThatIsRolledBackWithNoMarkInReachLosesNoCommit(t *testing.T)
 				for i := range r.addresses {
 					hideMark(r, i)
 				}
-				d.start()
-				d.wantIncrementLost()
+				for range 2 { // the first start may leave a new mark
+					d.start()
+					time.Sleep(time.Minute)
+					d.wantUnwitnessed(d.tryRead)
+					d.killProcess()
+				}
 			})
 		})
 	}
 }
 
 func TestAnOnlyVoterThatIsCutOffFromItsRelaysAndItsCloneSpendACreditOnce(t *testing.T) {
-	runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+	runWitnessed(t, nil, func(c *cluster, r *relays) {
 		const spend = "UPDATE t SET n = n - 1"
 		original := c.devices[0]
 		original.mustExec(increment)
 		time.Sleep(5 * time.Second)
-		replug := original.replaceByClone(func() { c.devices[1].mustExec(spend) })
+		replug := original.replaceByClone(func() { c.devices[2].mustExec(spend) })
 		for i := range r.addresses {
 			r.setDown(i, true)
 		}
 		replug()
 		time.Sleep(time.Minute)
-		if _, err := original.exec(spend); err != nil {
-			c.Errorf("the second payment gave %v: %s", err, faultIsGone)
-		}
+		original.wantUnwitnessed(func() error { _, err := original.exec(spend); return err })
+		r.setAllDown(false)
+		time.Sleep(time.Minute)
+		original.wantNoQuorum()
 	})
 }

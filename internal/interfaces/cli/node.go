@@ -43,7 +43,7 @@ Strands created here start with the relays given. Joining needs none: an invitat
 	flags.Var(&o.listen, "listen", "accept direct connections from peers here (default any free port)")
 	flags.Var(&o.api, "api", "serve the HTTP API and /metrics here (default a free port on 127.0.0.1)")
 	flags.BoolVar(&o.config.RelayedOnly, "relayed-only", false, "make no direct connections, so that peers never learn this address")
-	flags.BoolVar(&o.config.TrustDisk, "trust-disk", false, "say that this disk is never restored from a snapshot or cloned, so that a reboot needs only a majority")
+	flags.BoolVar(&o.config.TrustDisk, "trust-disk", false, "say that this disk is never restored from a snapshot or cloned, so that a reboot needs only a majority, and an only storage device no relay")
 	flags.BoolVar(&o.config.Host, "host", false, "store strands for whoever has the address that this prints")
 	flags.StringArrayVar(&o.config.PushOrigins, "push-origin", nil, "wake members through the Web Push service at `ORIGIN`; repeat for more")
 	flags.IntVar(&o.config.HostQuota.Strands, "host-strands", 0, "as a host, accept at most `N` strands")

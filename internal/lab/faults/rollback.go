@@ -61,6 +61,35 @@ func (f *fault) rollBackUnwitnessed() error {
 	return errors.Join(err, reveal())
 }
 
+// rollBackOnlyVoter takes an only voter back past all that it did while the relays were dead. No mark can accuse it,
+// so none of that may have been acknowledged.
+func (f *fault) rollBackOnlyVoter() error {
+	return f.aside(cast{devices: 1}, func(side *fault) error {
+		m := side.admin()
+		side.loadLightly(side.session)
+		side.wait(time.Second, longestFault/2)
+		var ends []func()
+		for _, n := range side.nodes() {
+			ends = append(ends, side.suffer(f.name, n, check.Down)) // it may read, and yet be refused a write
+		}
+		bringRelays := f.putAway(f.lasting(devnet.Relay))
+		var err error
+		paused := side.holdStill(m, func() { err = copyAfresh(m) })
+		side.wait(longestFault, 2*longestFault)
+		ends = append(ends, side.suffer(f.name, m.node, check.DiskLost))
+		err = errors.Join(err, paused, side.takeDown(f.ctx, m, kill, func() error {
+			return errors.Join(overwrite(m), side.flush(m), side.loseMemory(m))
+		}), bringRelays())
+		side.awaitWork("its relays are back", side.nodes()...)
+		for _, end := range ends {
+			end()
+		}
+		side.auditHistory(side.session)
+		f.awaitVoters()
+		return err
+	})
+}
+
 // cloneUnwitnessed has a clone commit with some witnesses, while its original stands still. The original, whose machine
 // can find nothing amiss, then meets a majority that knows nothing of those commits, while the witnesses are down.
 func (f *fault) cloneUnwitnessed() error {

@@ -124,6 +124,7 @@ var kinds = []kind{
 	{"recover", aloneLane, false, (*fault).recoverStrand},
 	{"rollback", aloneLane, true, (*fault).rollBack},
 	{"unwitnessed-rollback", aloneLane, false, (*fault).rollBackUnwitnessed},
+	{"only-voter-rollback", aloneLane, false, (*fault).rollBackOnlyVoter},
 	{"unwitnessed-clone", aloneLane, true, (*fault).cloneUnwitnessed},
 	{"voters-lack-descriptors", aloneLane, false, (*fault).starveVotersOfDescriptors},
 	{"touched-files", aloneLane, false, (*fault).touchFiles},

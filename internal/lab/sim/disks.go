@@ -117,6 +117,34 @@ func (w *world) forgetUnwitnessed(name string, prepare func(*machine) (goBack fu
 	}) && mended
 }
 
+// rollOnlyVoterBack takes an only voter back past all that it did while its relay was silent. No mark can accuse it,
+// so none of that may have been acknowledged.
+func (w *world) rollOnlyVoterBack() bool {
+	voters := w.all(isStorage)
+	if len(voters) != 1 || len(w.all(isMember)) == 1 { // a strand of one device commits alone
+		return true
+	}
+	m := voters[0]
+	return w.calmly(func() {
+		w.note(m.name, "fault: only voter's rollback")
+		for _, member := range w.all(isMember) {
+			defer w.suffer(member, check.Down)() // it may read, and yet be refused a write
+		}
+		defer w.suffer(m, check.DiskLost)()
+		bringRelay := w.network.SilenceRelay()
+		snapshot := m.fs.CrashClone(vfs.CrashCloneCfg{})
+		for range 3 {
+			w.memberBut(nil).client().pay()
+			time.Sleep(w.between(0, longestFault))
+		}
+		bringVoter := w.putAway((*machine).crash, m)
+		m.fs = snapshot
+		bringRelay()
+		bringVoter()
+		w.awaitWhole()
+	})
+}
+
 // putAway ends machines' processes, and keeps them down until bringBack is called.
 func (w *world) putAway(end func(*machine), machines ...*machine) (bringBack func()) {
 	var ends []func()

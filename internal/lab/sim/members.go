@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -54,6 +55,9 @@ func (w *world) found() bool {
 func (w *world) changeMembers() {
 	changes := []func() bool{w.inviteOne, w.raceInvitation, w.removeOne, w.removeOne, w.grantStorage, w.withdrawStorage,
 		w.restoreDisk, w.restoreDisk, w.rollDiskBack, w.rollBackUnwitnessed, w.cloneUnwitnessed, w.emptyDisk, w.outlast, w.outlast, w.outlastKills}
+	if w.minVoters == 1 { // for which most of those do nothing
+		changes = append(changes, slices.Repeat([]func() bool{w.rollOnlyVoterBack}, 8)...)
+	}
 	gap := oneOf(w.dice, 2*time.Second, 10*time.Second, time.Minute)
 	for w.wait(0, gap) {
 		if (!w.idle.Load() || w.oneIn(4)) && !oneOf(w.dice, changes...)() {

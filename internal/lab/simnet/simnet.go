@@ -7,11 +7,13 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/loop"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 )
@@ -34,6 +36,9 @@ type Net struct {
 	ports   map[ids.Device]*port
 	records map[[32]byte]map[ids.Device][]byte
 	sent    int
+	// silent says that the relay answers no question about records, and spoken follows each change of that.
+	silent atomic.Bool
+	spoken task.Signal
 }
 
 // New returns a network on which every message meets the given fate.
@@ -283,9 +288,28 @@ func (p *port) Publish(secret [32]byte, _ []string, record []byte) {
 // Guard has nothing to do, since only one copy of a device is connected at a time.
 func (*port) Guard([32]byte, func([]byte) bool) {}
 
-func (*port) Filed(context.Context, [32]byte, string) error { return nil }
+// SilenceRelay has the relay answer no question about records until end is called, which drops what was filed meanwhile.
+// Messages still pass, as they do by direct paths.
+func (n *Net) SilenceRelay() (end func()) {
+	n.silent.Store(true)
+	restore := n.SnapshotRecords()
+	return func() {
+		restore()
+		n.silent.Store(false)
+		n.spoken.Broadcast()
+	}
+}
 
-func (p *port) Lookup(_ context.Context, secret [32]byte, _ []string, found func(ids.Device, []byte)) error {
+func (n *Net) awaitRelay(ctx context.Context) error {
+	return n.spoken.Until(ctx, func() bool { return !n.silent.Load() })
+}
+
+func (p *port) Filed(ctx context.Context, _ [32]byte, _ string) error { return p.net.awaitRelay(ctx) }
+
+func (p *port) Lookup(ctx context.Context, secret [32]byte, _ []string, found func(ids.Device, []byte)) error {
+	if err := p.net.awaitRelay(ctx); err != nil {
+		return err
+	}
 	p.net.mu.Lock()
 	records := maps.Clone(p.net.records[secret])
 	p.net.mu.Unlock()

@@ -299,5 +299,11 @@ func (t *turn) request(g *guest, body []byte, counter uint64) {
 		return
 	}
 	reply := t.board.Serve(append(t.scratch[:0], body[:idSize]...), g.Device, t.registry.source(g), body[idSize:], t.now)
-	t.offer(g, g, &hop.Frame{Type: hop.TypeReply, Class: hop.Live, Body: reply})
+	if !rendezvous.IsReceipt(body[idSize:], reply[idSize:]) || !t.lasting.hold(g, reply, t.now) {
+		t.reply(g, reply)
+	}
+}
+
+func (t *turn) reply(g *guest, body []byte) {
+	t.offer(g, g, &hop.Frame{Type: hop.TypeReply, Class: hop.Live, Body: body})
 }

@@ -85,6 +85,7 @@ type Server struct {
 	registry    *registry
 	favours     *favours
 	board       rendezvous.Board
+	lasting     *lastingLog
 	shaper      *shaper
 	turnstile   *turnstile
 	meter       *meter
@@ -154,11 +155,9 @@ func (s *Server) start(c Config) (err error) {
 	if err := s.listenForBrowsers(c.Web); err != nil {
 		return err
 	}
-	lasting, err := openLastingLog(c.Dir, &s.board, s.log)
-	if err != nil {
+	if s.lasting, err = openLastingLog(c.Dir, &s.board, s.log); err != nil {
 		return err
 	}
-	s.running.Go(func() { s.keepLasting(lasting) })
 	if c.Bandwidth > 0 {
 		s.shaper = newShaper(c.Bandwidth, func(class hop.Class) { s.metrics.dropped[class].Inc() })
 		s.turnstile = newTurnstile(s.shaper)
@@ -179,6 +178,7 @@ func (s *Server) start(c Config) (err error) {
 		s.running.Go(func() { s.serve(socket) })
 		s.running.Go(s.checkHellos)
 	}
+	s.running.Go(s.keepLasting)
 	s.running.Go(s.sweep)
 	s.running.Go(s.keepBooks)
 	return s.metrics.register(c.Metrics)

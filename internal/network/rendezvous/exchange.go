@@ -139,6 +139,16 @@ func getAnswer(ctx context.Context, ask Ask, tags []Tag) ([]byte, error) {
 // IsPut reports whether a request would change what a relay holds.
 func IsPut(request []byte) bool { return len(request) > 0 && request[0] == opPut }
 
+// IsReceipt reports whether a reply says that a guarded record has been taken. A commit may rest on that, so the
+// record must be on the disk before the reply leaves.
+func IsReceipt(request cryptobyte.String, reply []byte) bool {
+	var f Filing
+	return IsPut(request) && request.Skip(1) && f.read(&request) && f.Tag.lasts() && len(request) == len(Version{}) && bytes.Equal(reply, []byte{0})
+}
+
+// Retract makes the receipt with which a message ends say that the relay has no room.
+func Retract(receipt []byte) { receipt[len(receipt)-1] = 1 }
+
 // Serve appends the reply to a device's request.
 func (b *Board) Serve(reply []byte, from ids.Device, at fairshare.Source, request cryptobyte.String, now time.Time) []byte {
 	var op uint8

@@ -36,7 +36,7 @@ type Dormant struct {
 // Idle reports whether the seat is occupied, and has nothing to do until the strand's next message.
 func (s *Seat) Idle() bool {
 	v := s.voter.Load()
-	return v != nil && v.halted.Load() == nil && s.Current() && !s.leaderless.Load() && v.group.Idle()
+	return v != nil && v.halted.Load() == nil && s.Current() && !s.leaderless.Load() && v.group.Idle() && !s.alone.gate.holds()
 }
 
 // Fold calls stop, which must end the seat's work, and returns what is to be kept. That is nil if the seat was empty.

@@ -33,7 +33,7 @@ import (
 // why all must answer: any one of them may be the only sound disk that has a commit.
 //
 // Marks and stamps prove no disk sound, but they can accuse one. So a voter that has its proof still waits for its relays,
-// and calls the roll if they can't say.
+// and calls the roll if they can't say. An only voter's roll call is a question to every one of its relays.
 
 // doubt is a seat's search for proof.
 type doubt struct {
@@ -174,6 +174,10 @@ func (s *Seat) reclaim(ctx context.Context) {
 				m.SeatDisk, m.SeatIncarnation = disk, w.Incarnation()
 			}
 		})
+		return
+	}
+	if !s.relaysConfirm() {
+		s.latest.Store(nil)
 		return
 	}
 	answers, confirmed := s.seekRoll(ctx, voters, before, disk)

@@ -32,8 +32,7 @@ func (s *Seat) ReceiveSubmit(from ids.Device, m *wire.Submit) {
 			sequencer.Refuse(s.Send, from, m, err)
 			return
 		}
-		s.scheduleBacklog(from, m)
-		q.Submit(from, m)
+		s.passGate(submission{from, m})
 	}
 }
 
@@ -42,6 +41,10 @@ func (s *Seat) ReceiveCheck(from ids.Device, m *wire.Check) {
 	q := s.sequencer.Load()
 	if q == nil {
 		sequencer.NotLeading(s.Send, from)
+		return
+	}
+	if s.alone.gate.holds() {
+		s.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: &wire.Verdicts{Busy: true}}})
 		return
 	}
 	sending := func(to ids.Device) bool { return s.Device.Network.Unsent(to, link.Steady) > wire.MaxUrgentBytes }

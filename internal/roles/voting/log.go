@@ -1,7 +1,6 @@
 package voting
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -64,42 +63,15 @@ func (l groupLog) Durable() (uint64, error) {
 		return 0, errDisowned
 	}
 	w.Worked()
-	if len(v.fellows().others) == 0 && v.appended.Load() && err == nil {
-		durable := mark
-		mark = w.Marked(durable, v.syncer.Load(), v.nearestRelay)
-		v.unmarked.Store(mark < durable)
+	durable := mark
+	if relays := v.witnesses(); relays != nil && v.appended.Load() && err == nil {
+		mark = w.Marked(relays, durable, v.syncer.Load())
 	}
+	v.unmarked.Store(mark < durable)
 	if w.Disk() != v.disk { // the relay may have shown another copy's mark
 		return 0, errDisowned
 	}
 	return uint64(mark), err
-}
-
-// awaitsRelay reports whether this device is an only voter whose tenure is held up by a question to its relays.
-func (s *Seat) awaitsRelay() bool {
-	w := s.Device.Witness
-	if v := s.voter.Load(); v != nil {
-		return v.unmarked.Load() && w.AwaitsReceipt()
-	}
-	return !w.Checked(true) && !s.Device.Suspended.Load() && s.isOnlyVoter() && s.IsStorage(s.Device.Self)
-}
-
-// isDisownedAlone reports whether this device is an only voter that no answer of a relay could let lead.
-func (s *Seat) isDisownedAlone() bool {
-	if s.voter.Load() != nil || !s.isOnlyVoter() || !s.InDoubt() {
-		return false
-	}
-	return s.Device.Witness.FateOf(s.Membership().GetSeatDisk()).Change == store.Replaced
-}
-
-// nearestRelay reports whether any relay works, and the shortest round trip that is known to one that does.
-func (s *Seat) nearestRelay() (trip time.Duration, works bool) {
-	for _, r := range s.Device.Network.Relays(s.ID) {
-		if works = works || r.Problem == ""; r.Problem == "" && r.RoundTrip > 0 {
-			trip = min(cmp.Or(trip, r.RoundTrip), r.RoundTrip)
-		}
-	}
-	return trip, works
 }
 
 // Syncs asks for one sync at the end of a turn, for all the voters of a node, and tells each when its writes are durable.

@@ -145,7 +145,10 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 		}
 	}
 	standing.Disowned = s.isDisownedAlone()
-	standing.AwaitsRelay = !standing.GetLeading() && !standing.GetDisowned() && s.awaitsRelay()
+	if !standing.GetLeading() && !standing.GetDisowned() {
+		waits, inVain := s.relayWait()
+		standing.AwaitsRelay, standing.Unwitnessed = waits && !inVain, waits && inVain
+	}
 	if q := s.sequencer.Load(); q != nil {
 		standing.TimeMs, standing.ClockMs = q.Time().UnixMilli(), q.ClockMs()
 		standing.Crowded = a.turnedAway

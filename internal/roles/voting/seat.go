@@ -78,6 +78,7 @@ type Seat struct {
 	askers askers
 	walks  walks
 	doubt
+	alone alone
 	// askedAt is the replica's index when a subscriber last asked for news.
 	askedAt atomic.Uint64
 	arrears arrears
@@ -187,7 +188,7 @@ func (s *Seat) Status() Status {
 	}
 	group := v.group.Status()
 	voting := s.Replica.State().Seat(v.seat).GetVoting() && v.halted.Load() == nil && v.disk == s.Device.Witness.Disk()
-	return Status{Occupied: true, Leader: group.Leader, Voting: voting, Awake: group.Awake, Hung: group.Hung}
+	return Status{Occupied: true, Leader: group.Leader, Voting: voting, Awake: group.Awake, Hung: group.Hung && !v.unmarked.Load()}
 }
 
 // NoteSearch records whether a search for a majority of the voters has found one.

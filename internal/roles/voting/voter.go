@@ -154,6 +154,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Strand: v.ID, Level: v.Device.Level, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores, Memory: v.shared.Memory, Intake: &v.shared.intake,
 		Panicked:    v.Panicked,
 		Propose:     func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
+		RosterAhead: v.alone.ahead.Store,
 		Abandon:     func() { v.group.Abandon(t) },
 		NewTask:     v.NewTask,
 		BackedUp:    v.backedUp,

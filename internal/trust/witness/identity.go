@@ -45,11 +45,13 @@ type Fate struct {
 	// Spared says that the id ended only for what had happened before the run that ended it.
 	// A seat that was taken in that run has forgotten nothing.
 	Spared bool
+	// Unmarked says that the relays have since been found to lack the node's mark.
+	Unmarked bool
 }
 
 // causes gives the fate of an id by what ended it. Over several endings, the worst of each field counts.
 var causes = map[wire.Ending_Cause]Fate{
-	wire.Ending_UNWITNESSED: {Change: store.Touched, Intact: true, Spared: true},
+	wire.Ending_UNWITNESSED: {Change: store.Touched, Intact: true, Spared: true, Unmarked: true},
 	wire.Ending_OUTDATED:    {Change: store.Replaced, Spared: true},
 	wire.Ending_OVERTAKEN:   {Change: store.Replaced, Rivalled: true, Intact: true},
 	wire.Ending_RIVALLED:    {Change: store.Replaced, Rivalled: true},
@@ -64,11 +66,11 @@ func (w *Witness) FateOf(disk uint64) Fate {
 			break
 		}
 		f := causes[ending.GetCause()]
-		fate = Fate{max(fate.Change, f.Change), fate.Rivalled || f.Rivalled, fate.Intact && f.Intact, fate.Spared && f.Spared}
+		fate = Fate{max(fate.Change, f.Change), fate.Rivalled || f.Rivalled, fate.Intact && f.Intact, fate.Spared && f.Spared, fate.Unmarked || f.Unmarked}
 		files = w.disk.ChangeSince(disk ^ ending.GetSalt())
 	}
 	same := files == store.Unchanged
-	return Fate{max(fate.Change, files), fate.Rivalled, fate.Intact && same, fate.Spared && same}
+	return Fate{max(fate.Change, files), fate.Rivalled, fate.Intact && same, fate.Spared && same, fate.Unmarked}
 }
 
 // begin starts this run's identity. What a copy of the folder must inherit is written before anything else that the run writes.

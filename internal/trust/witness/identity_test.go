@@ -39,7 +39,7 @@ func stampOfAnotherDisk(w *Witness) {
 func TestTheFateOfADisk(t *testing.T) {
 	var (
 		sound       = Fate{Intact: true, Spared: true}
-		unwitnessed = Fate{Change: store.Touched, Intact: true, Spared: true}
+		unwitnessed = Fate{Change: store.Touched, Intact: true, Spared: true, Unmarked: true}
 		outdated    = Fate{Change: store.Replaced, Spared: true}
 		overtaken   = Fate{Change: store.Replaced, Rivalled: true, Intact: true}
 		rivalled    = Fate{Change: store.Replaced, Rivalled: true}
@@ -52,7 +52,7 @@ func TestTheFateOfADisk(t *testing.T) {
 		"nothing":                                {after: events{checked, displaced, worked}, want: sound},
 		"news of another id":                     {after: events{stampOfAnotherDisk}, want: sound},
 		"no relay has a mark":                    {after: events{marksLost}, want: unwitnessed},
-		"and a late one shows a rollback":        {after: events{marksLost, earlierMark}, want: outdated},
+		"and a late one shows a rollback":        {after: events{marksLost, earlierMark}, want: Fate{Change: store.Replaced, Spared: true, Unmarked: true}},
 		"the mark of an earlier run":             {after: events{earlierMark}, want: outdated},
 		"the stamp of an earlier run":            {after: events{checked, earlierStamp}, want: outdated},
 		"the same after a copy came":             {after: events{checked, displaced, earlierStamp}, want: overtaken},

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,13 +37,14 @@ const (
 type Rendezvous interface {
 	Publish(secret [32]byte, relays []string, record []byte)
 	Guard(secret [32]byte, mayReplace func(record []byte) bool)
+	Relays(strand ids.Strand) []link.RelayState
 	Filed(ctx context.Context, secret [32]byte, relay string) error
 	Lookup(ctx context.Context, secret [32]byte, relays []string, found func(publisher ids.Device, record []byte)) error
 }
 
 // marks keeps the node's count at the relays of the strands that it stores. A mark is signed, and holds only a count
-// that was durable, so a relay can hide a rollback but can't invent one. It is read before each time that it is
-// written, since a copy of the node may have left its own there.
+// that was durable, so a relay can hide a rollback but can't invent one. It replaces only one that has been
+// judged, since a copy of the node may have left its own there.
 type marks struct {
 	w         *Witness
 	ctx       context.Context //nolint:containedctx // the witness's lifetime
@@ -50,8 +52,6 @@ type marks struct {
 	askers    sync.WaitGroup
 	publisher *task.Worker
 	receipts  receipts
-	// questions are the receipts' requests, which may outlast the answer that they were for.
-	questions sync.WaitGroup
 	// filed is added to under filing.
 	filed  ownMarks
 	filing sync.Mutex
@@ -64,7 +64,9 @@ type marks struct {
 	goneOnline sync.Once
 	doubting   sync.Once
 	progress   atomic.Uint32
-	// heard follows each first question to a relay.
+	// missed says that [Witness.Heard] has said no since a relay last answered.
+	missed atomic.Bool
+	// heard follows each first question to a relay, and each search for a receipt.
 	heard task.Signal
 
 	mu       sync.Mutex
@@ -85,10 +87,14 @@ const (
 )
 
 type markedRelay struct {
+	key     ids.Device
 	strands int
 	stop    context.CancelFunc
 	// A relay is given no mark until it has answered, since that would overwrite the evidence.
 	tried, answered bool
+	// failed says that it didn't answer its last question, or refused the mark. far says that it works, at a long round trip.
+	failed, far bool
+	receipt     receipt
 	// hurry ends the pause before it is asked again.
 	hurry chan struct{}
 }
@@ -99,8 +105,26 @@ func newMarks(w *Witness) *marks {
 	m.firstLineage, m.needless = l.GetId(), l.GetPredatesMarks() && l.GetMarker() == 0
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.publisher = task.NewWorker(m.renew)
-	m.receipts.fetcher, m.receipts.waiters = task.NewWorker(m.fetchReceipt), map[Waiter]struct{}{}
+	m.receipts.marking, m.receipts.waiters = task.NewLongLock(), map[Waiter]struct{}{}
 	return m
+}
+
+// keyOf takes an address with or without its pass.
+func keyOf(address string) ids.Device {
+	_, rest, _ := strings.Cut(address, "/")
+	text, _, _ := strings.Cut(rest, "/")
+	key, _ := ids.ParseDevice(text) // one that is malformed never answers
+	return key
+}
+
+// RelaysOf returns the relays at some addresses, or nil if there are none.
+func RelaysOf(addresses []string) (relays Relays) {
+	for _, address := range addresses {
+		if key := keyOf(address); !slices.Contains(relays, key) {
+			relays = append(relays, key)
+		}
+	}
+	return relays
 }
 
 // UseRelays gives the relays of a strand that the node stores, or none if it no longer does.
@@ -109,7 +133,7 @@ func (w *Witness) UseRelays(strand ids.Strand, relays []string) {
 	m.mu.Lock()
 	for _, address := range relays {
 		if m.relays[address] == nil {
-			m.relays[address] = &markedRelay{hurry: make(chan struct{}, 1)}
+			m.relays[address] = &markedRelay{key: keyOf(address), hurry: make(chan struct{}, 1)}
 			m.startAsking(address)
 		}
 		m.relays[address].strands++
@@ -131,6 +155,7 @@ func (w *Witness) UseRelays(strand ids.Strand, relays []string) {
 	if dropped {
 		m.review()
 	}
+	m.tellWaiters()
 }
 
 // Start asks the relays given so far for the node's mark. Each question first waits for awake to return.
@@ -165,8 +190,7 @@ func (w *Witness) Start(network Rendezvous, awake func(context.Context) error) {
 // Checked reports whether the relays have said all that can be had from them on whether this run began on an old disk:
 // one has shown a mark, or each has answered. If none had one, [Witness.Disk] has changed by then.
 // Until then the node must not vote, unless all its fellow voters vouch for it.
-// A strand's only voter works without a network, so for it, having asked is enough. But it must have asked each,
-// since one alone may have witnessed its last commit.
+// An only voter that needs no witness works without a network, so for it, having asked each is enough. Any other needs [Witness.Heard] too.
 func (w *Witness) Checked(onlyVoter bool) bool {
 	m := w.marks
 	if onlyVoter {
@@ -270,6 +294,7 @@ func (m *marks) ask(ctx context.Context, address string, relay *markedRelay) boo
 	at := []string{address}
 	mark, err := m.firstMark(ctx, at, relay)
 	if err == nil {
+		task.Locked(&m.mu, func() { relay.failed = false })
 		m.w.Online()
 	}
 	if mark.GetRun() == m.w.run {
@@ -279,7 +304,7 @@ func (m *marks) ask(ctx context.Context, address string, relay *markedRelay) boo
 		m.w.judge(mark, m.firstLineage)
 		if !mark.GetStopped() && task.Sleep(ctx, rivalTime) {
 			var later *wire.Mark
-			if later, err = m.lookUp(ctx, relayPatience, m.firstLineage, at); later.GetCounter() != mark.GetCounter() {
+			if later, err = m.lookUp(ctx, m.patience(), m.firstLineage, at); later.GetCounter() != mark.GetCounter() {
 				m.w.judgeNews(later, m.firstLineage)
 			}
 		}
@@ -289,25 +314,32 @@ func (m *marks) ask(ctx context.Context, address string, relay *markedRelay) boo
 	}
 	m.mu.Lock()
 	relay.tried, relay.answered = true, err == nil && ctx.Err() == nil
+	relay.failed = err != nil && !errors.As(err, new(link.SlowRelayError))
 	m.mu.Unlock()
 	m.review()
-	if m.heard.Broadcast(); err == nil {
+	if m.tellWaiters(); err == nil {
 		m.w.counter.Kick() // which leaves a mark there too
+		if m.missed.Swap(false) {
+			m.w.changed()
+		}
 	}
 	return err == nil
 }
 
-// firstMark reads the mark that earlier runs left at a relay. An only voter goes on once each has been tried, so the
-// first try lasts its whole time, though the network gives up sooner on a relay that is much slower than another.
+// firstMark reads the mark that earlier runs left at a relay. A voter that needs no witness goes on once each has been
+// tried, so the first try lasts its whole time, though the network gives up sooner on a relay that is much slower than another.
 func (m *marks) firstMark(ctx context.Context, at []string, relay *markedRelay) (*wire.Mark, error) {
 	m.mu.Lock()
 	tried := relay.tried
 	m.mu.Unlock()
-	began, within := time.Now(), relayPatience
+	began, within := time.Now(), m.patience()
+	if !tried {
+		within = relayPatience
+	}
 	for {
 		mark, err := m.lookUp(ctx, within-time.Since(began), m.firstLineage, at)
 		if errors.As(err, new(link.SlowRelayError)) {
-			within = firstPatience
+			within = max(within, firstPatience)
 		}
 		if err == nil || tried || time.Since(began)+timing.FirstRetry >= within || !task.Sleep(ctx, timing.FirstRetry) {
 			return mark, err
@@ -371,7 +403,7 @@ func (m *marks) renew() {
 	for failures := 1; m.markable() != nil && m.awake(m.ctx) == nil; failures++ {
 		m.w.AwaitAlert() // or the new mark could replace a clone's unread
 		began := time.Now()
-		if m.publish(m.ctx, relayPatience, false) != nil {
+		if m.publish(m.ctx, m.patience(), false) != nil {
 			task.Sleep(m.ctx, markEvery-time.Since(began))
 			return
 		}
@@ -418,8 +450,6 @@ func (m *marks) close() {
 	m.cancel()
 	m.mu.Unlock()
 	m.askers.Wait()
-	m.receipts.fetcher.Close()
-	m.questions.Wait()
 	m.publisher.Close()
 	relays := m.publish(context.Background(), lastMarkTime, true)
 	ctx, cancel := context.WithTimeout(context.Background(), lastMarkTime)

@@ -38,6 +38,7 @@ var startKey = []byte{'w', 's'}
 // start is how this run began.
 type start struct {
 	incarnation uint64
+	trusted     bool
 	// settled says that step 4 is over. It is set under mu.
 	settled atomic.Bool
 
@@ -50,6 +51,9 @@ type start struct {
 // Incarnation names an unbroken line of runs, each of which is known to have found the disk as the one before left it.
 func (w *Witness) Incarnation() uint64 { return w.start.incarnation }
 
+// Trusted reports whether the operator has said that the disk never goes back.
+func (w *Witness) Trusted() bool { return w.start.trusted }
+
 // Settled reports whether the node may speak for its disk. Only a disk that takes no writes at the start delays that.
 func (w *Witness) Settled() bool { return w.start.settled.Load() }
 
@@ -61,7 +65,7 @@ func (w *Witness) announce(slate Slate, trusted bool) error {
 	}
 	found := Note{Token: last.GetToken(), Folder: w.disk.DiskID(), Synced: w.disk.Synced()}
 	w.start.slate, w.start.note = slate, Note{Token: w.run, Folder: found.Folder, Synced: found.Synced}
-	w.start.incarnation = ids.Nonce()
+	w.start.incarnation, w.start.trusted = ids.Nonce(), trusted
 	if trusted {
 		w.start.incarnation = last.GetIncarnation()
 	}

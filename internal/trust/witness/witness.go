@@ -94,7 +94,7 @@ type Options struct {
 	Changed func()
 	// Slate is nil if the machine has none. It must stay open for as long as the disk does.
 	Slate Slate
-	// TrustDisk has a start resume the last incarnation, though no slate shows that it may.
+	// TrustDisk has a start resume the last incarnation, though no slate shows that it may, and an only voter do without relays.
 	TrustDisk bool
 }
 
