@@ -477,3 +477,18 @@ Models that had made none of these changes judged them, by reading unless a row 
 | `outvoted`, in the pools' tests of clocks, loses the 5 s that a72c966f added | The wait wasn't needed | Not yet judged |
 | `TestAChoiceKeepsOutStorageThatTheOtherHistoryRemoved` and `TestTwoRemovalsAtOnceLeaveAHolderOfAllTheHistory` are no longer expected to fail | They demand the fix. In the first, the stolen device writes and removes all through the choice | Not yet judged |
 | `TestAStrandThatHasGoneOnIsNotAbandonedForADeadRecovery`, `TestHostsThatARecoveryHasRemovedKeepTheirLaterCommits`, `TestAHostThatOnlyTheLosingHistoryRemovedCanBeAddedAgain`, and three tests of pools that go back to the old history, choose with `Readmit` | The plain choice now stops there, and they first demand that it does. `chooseOldWithoutClosing` adds `Readmit` only if it is asked for | Not yet judged |
+
+### An only voter's witness
+
+| Change | Why, and what replaces it | Verdict |
+|---|---|---|
+| `TestARelayThatIsThreeSecondsAwayWitnessesAnOnlyVoter`, `TestAnOnlyVoterThatIsRolledBackWithNoMarkInReachLosesNoCommit` and `TestAnOnlyVoterThatIsCutOffFromItsRelaysAndItsCloneSpendACreditOnce` are no longer expected to fail | They demand the refusal | not yet judged |
+| Those, and every other case of an only voter in `receipts_test.go`, give the strand a second device | A strand of one device now commits alone, so **its rollback within a mark's lag is no longer noticed.** The tests are `TestAnOnlyVoterThatIsRolledBackPastItsLastAnswerIsNoticed`, `TestAnOnlyVoterThatLosesPowerAtAnyMomentOfACommitGoesOn`, `TestAMachineThatIsResumedFromItsMemoryFindsItsLaterMark`, `TestAMachineThatIsResumedBetweenReadingAndFilingItsMarkIsNoticed`, `TestAnOnlyVotersFirstCallAfterARestartWaitsForADistantRelay`, `TestAnOnlyVoterWaitsForARelayThatAnswersWithinTwoSeconds`, `TestAnOnlyVoterAsksADistantRelayThoughANearOneHasAnswered` and `TestAnOnlyVoterThatItsRelayHasAccusedRefusesInTime` | not yet judged |
+| Two cases of `TestAnOnlyVoterThatIsRolledBackPastItsLastAnswerIsNoticed` demand a refusal during the outage, where they demanded a commit | The new rule | not yet judged |
+| `TestAnOnlyVoterWaitsForARelayThatAnswersWithinTwoSeconds` demands that a commit takes two of the mock's delays, for three | The mark is no longer read first, and a filing takes two there | not yet judged |
+| `TestAnOnlyVoterWaitsOnceForRelaysThatAreGone` is deleted | It demanded the fallback. `TestAStrandOfOneDeviceNeedsNoRelay` allows no wait at all, and `TestAnOnlyVoterWithNoRelayInReachRefusesForGoodAndQueues` has the other strands | not yet judged |
+| `TestAnOnlyVotersBackupWaitsForTheRelayThatSawItsLaterWork` has the original refuse until its relays are back | It has rebooted with two of three down | not yet judged |
+| `TestAMemberThatSharesARelayWithAMajorityCommits` vouches for an only voter once the upheaval is over | In seed 5 it has lost power, and listed relays stay dead | not yet judged |
+| `openSaving`, in `tests/history`, vouches for an only voter at its start | Its relay keeps no marks, so the start would wait, and the tests could not roll it back unnoticed | not yet judged |
+| `TestTheFateOfADisk` also demands `Unmarked` | A new field | not yet judged |
+| The simulator and `strandlab faults` (`only-voter-rollback`) roll an only voter back | They never did. Their checks are the same | not yet judged |
