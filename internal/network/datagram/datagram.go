@@ -3,7 +3,6 @@
 package datagram
 
 import (
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -106,17 +105,6 @@ func (b *Batch) Send(socket Socket) {
 	}
 	b.Packets = b.Packets[:0]
 	batches.Put(b)
-}
-
-// InterfaceAddresses returns the addresses by which other machines might reach this one.
-func InterfaceAddresses() (found []netip.Addr) {
-	all, _ := net.InterfaceAddrs() // a system that won't tell has none to offer
-	for _, a := range all {
-		if prefix, err := netip.ParsePrefix(a.String()); err == nil && prefix.Addr().IsGlobalUnicast() {
-			found = append(found, prefix.Addr())
-		}
-	}
-	return found
 }
 
 // unmapped gives an IPv4 address one form, whichever kind of socket reported it.

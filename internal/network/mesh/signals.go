@@ -168,7 +168,7 @@ func (c *circuit) offer(now time.Time, way route, kind byte) {
 	}
 	if a.interfaces == nil {
 		if a.interfaces = []netip.Addr{local.Addr()}; local.Addr().IsUnspecified() {
-			a.interfaces = datagram.InterfaceAddresses()
+			a.interfaces = datagram.OwnAddresses()
 		}
 	}
 	for _, host := range a.interfaces {

@@ -149,7 +149,7 @@ func (s *Server) start(c Config) (err error) {
 	if s.meter, err = openMeter(c.Dir, c.MonthlyTraffic, time.Now()); err != nil {
 		return err
 	}
-	if s.address.HostPort, err = announced(c.Announce, s.sockets[0].Local()); err != nil {
+	if s.address.HostPort, err = announced(c.Announce, s.sockets[0].Local(), s.log); err != nil {
 		return err
 	}
 	if err := s.listenForBrowsers(c.Web); err != nil {
