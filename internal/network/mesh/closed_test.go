@@ -100,7 +100,7 @@ type names struct {
 	asked   int
 }
 
-func startNames(t *testing.T) *names {
+func startNames(t *testing.T, delays map[dnsmessage.Type]time.Duration) *names {
 	server, err := net.ListenPacket("udp", "127.0.0.1:0")
 	check(t, err)
 	t.Cleanup(func() { server.Close() })
@@ -108,7 +108,7 @@ func startNames(t *testing.T) *names {
 	net.DefaultResolver.Dial = func(context.Context, string, string) (net.Conn, error) {
 		return net.Dial("udp", server.LocalAddr().String())
 	}
-	n := &names{records: map[string][]string{}, delays: map[dnsmessage.Type]time.Duration{}}
+	n := &names{records: map[string][]string{}, delays: delays}
 	go func() {
 		for buffer := make([]byte, 1500); ; {
 			size, client, err := server.ReadFrom(buffer)
@@ -144,9 +144,8 @@ func (n *names) answer(m *dnsmessage.Message) (delay time.Duration) {
 	return n.delays[q.Type]
 }
 
-func (n *names) point(name string, ips ...string) *names {
+func (n *names) point(name string, ips ...string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.records[name] = ips
-	return n
 }

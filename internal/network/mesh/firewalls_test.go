@@ -49,7 +49,7 @@ func passOnlyTheName(t *testing.T, front, behind string) (nameless *atomic.Int32
 
 func TestEveryDialNamesTheRelay(t *testing.T) {
 	closed(t, func(t *testing.T) {
-		startNames(t).point(relayName, here)
+		startNames(t, nil).point(relayName, here)
 		r, nameless := startRelayAt(t, there), passOnlyTheName(t, here, there)
 		server, laptop := startMember(t, "server", "laptop", r.at(there)), startMember(t, "laptop", "server", r.at(relayName))
 		laptop.reach(t, server.id, 10*time.Second)

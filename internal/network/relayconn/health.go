@@ -185,8 +185,8 @@ func (c *Conn) ping(now time.Time) {
 		c.checkAt, c.askedFrom = now, c.counter
 	}
 	c.pingAt, c.unmeasured = now, 0
-	c.considerStream(now)
 	c.write(now, new(hop.Ping{Reserve: c.wanted, Spare: c.spare, Stamp: c.set.stamp(now), Challenge: c.challenge}.Frame()))
+	c.considerStream(now)
 	if c.wantsTally() {
 		c.write(now, &hop.Frame{Type: hop.TypePing})
 		c.fullSentByPing = c.fullSent
@@ -222,9 +222,6 @@ func (c *Conn) missed(now time.Time) {
 	c.hurt(now, timing.AckDelay) // circuits may leave a lossy leg before its losses have been counted
 	if c.pings >= pingsToFail {
 		if c.giveUp(now, c.silence()); !c.streamIsUntried(now) {
-			if c.stream != nil && c.reachedAt.Before(c.streamAt) {
-				c.fruitlessStreams++
-			}
 			c.dropStream()
 		}
 		return
@@ -322,9 +319,6 @@ func (c *Conn) failAddress(now time.Time, problem string) {
 	if c.leaveRefuser() && c.pings < pingsToFail {
 		c.ping(now)
 		return
-	}
-	if c.stream != nil {
-		c.fruitlessStreams++
 	}
 	c.fail(now, problem)
 }

@@ -25,7 +25,7 @@ func TestAConnectionFollowsItsRelaysName(t *testing.T) {
 	for _, at := range []time.Time{now.Add(time.Minute), now.Add(time.Hour)} {
 		c.resolve(at)
 	}
-	if len(lookUps) != 1 {
+	if len(lookUps) != 2 { // one for each family
 		t.Fatal("the name was looked up", len(lookUps), "times")
 	}
 	if lookUps[0](t.Context())(now); c.endpoint().Addr == former {
@@ -45,7 +45,10 @@ type named struct {
 func newNamed(storage bool, hostPorts []string, ips ...netip.Addr) *named {
 	n := &named{Set: newSet(), now: time.Now()}
 	n.Go = func(work func(context.Context) func(time.Time)) { n.work = append(n.work, work) }
-	n.lookUpIPs = func(context.Context, string, string) ([]netip.Addr, error) {
+	n.lookUpIPs = func(_ context.Context, network, _ string) ([]netip.Addr, error) {
+		if network != "ip4" {
+			return nil, nil
+		}
 		n.lookUps++
 		return append([]netip.Addr(nil), ips...), nil
 	}
@@ -178,7 +181,7 @@ func TestADeviceTakesLeaveOfTheAddressThatANameHasLeft(t *testing.T) {
 	n := newNamed(true, []string{"relay.test:1"}, firstIP)
 	n.step(t.Context())
 	n.conn.heardAt = n.now
-	n.conn.useIPs(n.now, []netip.AddrPort{netip.AddrPortFrom(secondIP, 1)})
+	n.conn.useIPs(n.now, ipv4, []netip.AddrPort{netip.AddrPortFrom(secondIP, 1)}, 0)
 	n.conn.seal()
 	var to []netip.Addr
 	if batch := n.Take(); batch != nil {
@@ -234,5 +237,19 @@ func TestASilentStreamLeadsToANamesNextIPAddress(t *testing.T) {
 		if !dialled.Load() {
 			t.Errorf("a stream opened: %v; the second IP address was not dialled next", opens)
 		}
+	}
+}
+
+// Pings have gone to both of a name's IP addresses before the first answer comes.
+func TestADeviceStaysAtTheIPAddressThatAnswersFirst(t *testing.T) {
+	n := newNamed(false, []string{"relay.test:1"}, firstIP, secondIP)
+	for n.conn.pings < 2 {
+		n.step(t.Context())
+	}
+	for _, ip := range []netip.Addr{firstIP, secondIP} {
+		n.conn.heardBy(n.now, datagram.Endpoint{Addr: netip.AddrPortFrom(ip, 1)})
+	}
+	if at := n.conn.endpoint().Addr; at.Addr() != firstIP {
+		t.Error("it has gone on to", at)
 	}
 }

@@ -3,10 +3,8 @@ package relayconn
 import (
 	"context"
 	"errors"
-	"net"
 	"net/netip"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/task"
@@ -20,22 +18,15 @@ import (
 // maxHints bounds the addresses that are kept for one relay's key beside those where the device should be reachable.
 const maxHints = 16
 
-// A relay that has moved may still answer at its name's old IP addresses, where nobody who has just looked it up can call.
-// So those are trusted for nameLasts, but only for nameLastsBriefly by storage, or once the relay has missed a peer.
-const nameLasts, nameLastsBriefly = 5 * time.Minute, 20 * time.Second
-
 // reach is where a relay's packets go: to which of its addresses, to which IP address of that, and by UDP or TCP.
 type reach struct {
 	addresses []relayaddr.Address
 	address   int
-	ips       []netip.AddrPort
-	ip        int
-	// stale says that the name should be looked up again. The old IP addresses serve until then.
-	stale, resolving bool
-	resolvedAt       time.Time
-	lookupError      error
-	// turn counts the times that every address has refused the device. Each time, another of a name's IP addresses is first.
-	turn int
+	// host is that of the address in use, and hosts has those of all that have been.
+	*host
+	hosts map[string]*host
+	// settled says that the relay has answered at the IP address in use, since that was chosen.
+	settled bool
 	// passWorks says that the relay has taken a hello with the pass of the address in use.
 	passWorks bool
 
@@ -49,8 +40,9 @@ type reach struct {
 	reachedAt, unansweredSince time.Time
 	// dials counts those in a row that have failed. Each gets longer, in case the link is only slow.
 	dials int
-	// fruitlessStreams counts those that have brought nothing, or only refusals.
-	fruitlessStreams int
+	// fruitless counts the dials and streams that have come to nothing since the relay last answered. A dial stops at the
+	// first IP address that connects, which may be the one at fault, so each begins at another.
+	fruitless int
 
 	losing   losing
 	lossyUDP lossyUDP
@@ -72,7 +64,10 @@ func (c *Conn) learn(a relayaddr.Address) {
 		return
 	}
 	c.makeRoom()
-	if c.addresses = append(c.addresses, a); c.down {
+	if c.addresses = append(c.addresses, a); c.host == nil {
+		c.host = &host{hostPort: a.HostPort}
+		c.hosts = map[string]*host{a.HostPort: c.host}
+	} else if c.down {
 		c.useAddress(len(c.addresses) - 1)
 		c.failedAt, c.troubleSince, c.set.rehome = time.Time{}, time.Time{}, true
 	}
@@ -90,6 +85,7 @@ func (c *Conn) makeRoom() {
 			if c.addresses = slices.Delete(c.addresses, i, i+1); i < c.address {
 				c.address--
 			}
+			delete(c.hosts, a.HostPort)
 		}
 	}
 }
@@ -100,7 +96,12 @@ func (c *Conn) useAddress(i int) {
 		c.forgetKey() // so that any answer is to the new pass
 		c.passWorks = false
 	}
-	c.address, c.ips, c.ip = i, nil, 0
+	hostPort := c.addresses[i].HostPort
+	if c.hosts[hostPort] == nil {
+		c.hosts[hostPort] = &host{hostPort: hostPort}
+	}
+	c.address, c.host, c.settled = i, c.hosts[hostPort], false
+	c.stale = true
 	c.set.relist = true
 }
 
@@ -110,133 +111,53 @@ func (c *Conn) nextAddress() {
 	}
 }
 
-// leaveRefuser goes on to the next address, or after the last to its name's next IP address, since the refusal may have
-// come from some other relay. It reports whether there is either.
+// leaveRefuser goes on to the name's next IP address, since the refusal may have come from some other relay, and to
+// the next address. It reports whether there is either.
 func (c *Conn) leaveRefuser() bool {
-	if len(c.addresses) == 1 {
-		if len(c.ips) <= 1 || c.stream != nil { // the next stream is dialled to another
-			return false
-		}
-		c.seal()
-		c.ip, c.answeredTo = (c.ip+1)%len(c.ips), c.counter
-		return c.pings < len(c.ips)
+	if len(c.addresses) == 1 && (len(c.ips) <= 1 || c.stream != nil) { // the next stream is dialled to another
+		return false
 	}
-	if c.useAddress((c.address + 1) % len(c.addresses)); c.address == 0 {
-		c.turn++
-	}
+	c.nextIP()
+	c.nextAddress()
 	c.answeredTo = c.counter
-	return true
+	return len(c.addresses) > 1 || c.pings < len(c.ips)
 }
 
-// doubtName has the name looked up again before the next packet, unless it just has been.
-func (c *Conn) doubtName(now time.Time) {
-	c.stale = c.stale || now.Sub(c.resolvedAt) >= nameLastsBriefly
+func (c *Conn) nextIP() {
+	c.seal()
+	c.ip, c.settled = (c.ip+1)%max(len(c.ips), 1), false
 }
 
 func (c *Conn) nextEndpoint() {
-	if c.resolving || c.stream != nil {
+	if c.stream != nil {
 		return
 	}
-	c.seal()
-	if c.ip++; c.ip >= len(c.ips) {
-		c.ip = 0
+	if c.nextIP(); c.ip == 0 {
 		c.nextAddress()
 	}
 }
 
 // heardBy settles on the way by which the relay has answered a ping. On a slow link that may be one tried earlier.
 func (c *Conn) heardBy(now time.Time, from datagram.Endpoint) {
-	c.reachedAt, c.unansweredSince = now, time.Time{}
-	if c.byTCP = from.Stream != nil; c.byTCP {
+	c.reachedAt, c.unansweredSince, c.fruitless = now, time.Time{}, 0
+	c.byTCP = from.Stream != nil
+	// The relay challenges each change of address. To follow every late answer would keep it doing so for ever.
+	if i := slices.Index(c.ips, from.Addr); i >= 0 && (!c.settled || c.byTCP) {
+		c.ip, c.settled = i, true
+	}
+	if c.byTCP {
 		// A relay that works by UDP is heard at each keepalive. The network may have changed without notice.
 		c.set.udpBlocked = now.Sub(c.set.udpAt) > timing.RouteIdle
-		return
+	} else {
+		c.set.udpAt, c.set.udpBlocked = now, false
 	}
-	c.set.udpAt, c.set.udpBlocked = now, false
-	if i := slices.Index(c.ips, from.Addr); i >= 0 {
-		c.ip = i
-	}
-}
-
-// resolve reports whether there is an IP address to send to. A name is looked up in the background.
-func (c *Conn) resolve(now time.Time) bool {
-	if c.set.Web != nil { // which looks the name up as it dials
-		return c.stream != nil
-	}
-	if c.set.storage {
-		c.doubtName(now)
-	}
-	if len(c.ips) > 0 && !c.stale && now.Sub(c.resolvedAt) < nameLasts || c.resolving {
-		return c.hasEndpoint()
-	}
-	c.stale, c.resolvedAt = false, now
-	hostPort := c.Address().HostPort
-	if ip, err := netip.ParseAddrPort(hostPort); err == nil {
-		c.ips = []netip.AddrPort{netip.AddrPortFrom(ip.Addr().Unmap(), ip.Port())}
-		return true
-	}
-	c.resolving = true
-	turn, sent := c.turn, max(c.pings-1, 0)
-	c.set.Go(func(ctx context.Context) func(time.Time) {
-		ips, err := c.set.lookUp(ctx, hostPort, turn)
-		return func(now time.Time) {
-			c.resolving, c.lookupError = false, err
-			if err != nil || hostPort != c.Address().HostPort {
-				return
-			}
-			waited := len(c.ips) == 0
-			c.seal()
-			if c.useIPs(now, ips); waited && c.active {
-				c.pings = min(c.pings, sent) // the rest never left
-				c.ping(now)
-				c.release(now)
-			}
-		}
-	})
-	return c.hasEndpoint()
-}
-
-// useIPs stays at the IP address in use unless the name has left it.
-func (c *Conn) useIPs(now time.Time, ips []netip.AddrPort) {
-	kept := 0
-	if len(c.ips) > 0 {
-		kept = slices.Index(ips, c.ips[c.ip])
-	}
-	if kept >= 0 {
-		c.ips, c.ip = ips, kept
-		return
-	}
-	c.takeLeave(now) // callers who are still at the old one look the name up once it misses this device
-	c.ips, c.ip = ips, 0
-	if c.leaveStream(now); c.active {
-		c.ping(now) // at once, since the same relay may be at both, and has just dropped the reservation
-	}
-}
-
-// lookUp returns a host's addresses with the families in turn, so that one that is broken costs one ping (RFC 8305).
-// It begins with the one of a given number.
-func (s *Set) lookUp(ctx context.Context, hostPort string, first int) (all []netip.AddrPort, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timing.Dial)
-	defer cancel()
-	host, portText, _ := net.SplitHostPort(hostPort) // the address has been parsed
-	port, _ := strconv.ParseUint(portText, 10, 16)
-	ips, err := s.lookUpIPs(ctx, "ip", host)
-	for len(ips) > 0 {
-		i := 0
-		if len(all) > 0 {
-			i = max(0, slices.IndexFunc(ips, func(ip netip.Addr) bool { return ip.Unmap().Is4() != all[len(all)-1].Addr().Is4() }))
-		}
-		all, ips = append(all, netip.AddrPortFrom(ips[i].Unmap(), uint16(port))), slices.Delete(ips, i, i+1)
-	}
-	first %= max(len(all), 1)
-	return slices.Concat(all[first:], all[:first]), err
 }
 
 // silence explains why nothing has come from the relay.
 func (c *Conn) silence() string {
 	switch {
-	case c.lookupError != nil:
-		return "its name can't be looked up: " + c.lookupError.Error()
+	case c.lookupErrors[ipv4] != nil && (c.lookupErrors[ipv6] != nil || len(c.ips) == 0):
+		return "its name can't be looked up: " + c.lookupErrors[ipv4].Error()
 	case c.heardAt.IsZero():
 		return "it doesn't answer; it may be down or blocked, or speak an older version of the protocol"
 	default:
@@ -261,23 +182,24 @@ func (c *Conn) considerStream(now time.Time) {
 // Given a packet for a trial, it must first pass that.
 func (c *Conn) dialStream(trial []byte) {
 	s := c.set
-	if s.Serve == nil || c.stream != nil || c.dialing {
+	if s.Serve == nil || c.stream != nil || c.dialing || s.Web == nil && len(c.ips) == 0 {
 		return
 	}
 	c.dialing = true
 	c.dials++
 	address, began, patience := c.Address(), time.Now(), task.Backoff(c.dials, timing.AwaitPeer, timing.Dial)
-	fruitless, dials := c.fruitlessStreams, c.dials
+	name, ips := c.name(), c.dialOrder()
 	s.Go(func(ctx context.Context) func(time.Time) {
 		dialing, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		stream, err := s.dial(dialing, address, fruitless, dials)
+		stream, err := s.dial(dialing, address, name, ips)
 		if err == nil && trial != nil {
 			err = tryStream(ctx, stream, trial)
 		}
 		return func(now time.Time) {
 			if c.dialing = false; err != nil {
 				c.lossyUDP.until = time.Time{}
+				c.fruitless++
 				return
 			}
 			c.dials = 0
@@ -294,20 +216,20 @@ func (c *Conn) dialStream(trial []byte) {
 	})
 }
 
-// dial opens a stream, after so many that were of no use and so many tries.
-func (s *Set) dial(ctx context.Context, a relayaddr.Address, fruitless, dials int) (*datagram.Stream, error) {
-	if s.Web != nil && a.Web == "" { // a retired relay may name such a successor
+func (c *Conn) dialOrder() []netip.AddrPort {
+	first := c.fruitless % max(len(c.ips), 1)
+	return slices.Concat(c.ips[first:], c.ips[:first])
+}
+
+func (s *Set) dial(ctx context.Context, a relayaddr.Address, name string, ips []netip.AddrPort) (*datagram.Stream, error) {
+	switch {
+	case s.Web == nil:
+		return datagram.Dial(ctx, name, ips)
+	case a.Web == "": // a retired relay may name such a successor
 		return nil, errors.ErrUnsupported
-	} else if s.Web != nil {
+	default:
 		return s.Web(ctx, a.WebURL())
 	}
-	// A dial stops at the first IP address that connects, which may be the one at fault.
-	ips, err := s.lookUp(ctx, a.HostPort, fruitless+dials-1)
-	if err != nil {
-		return nil, err
-	}
-	host, _, _ := net.SplitHostPort(a.HostPort)
-	return datagram.Dial(ctx, host, ips)
 }
 
 func (c *Conn) useStream(now time.Time, stream *datagram.Stream) {
@@ -344,6 +266,9 @@ func (c *Conn) leaveStream(now time.Time) {
 
 func (c *Conn) dropStream() {
 	if c.stream != nil {
+		if !c.reachedAt.After(c.streamAt) {
+			c.fruitless++
+		}
 		c.seal()
 		c.stream.Close()
 		c.stream, c.meter, c.talliedAt = nil, link.Meter{}, time.Time{}

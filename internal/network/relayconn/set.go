@@ -8,7 +8,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -101,7 +100,7 @@ type Set struct {
 func NewSet(o Options) *Set {
 	return &Set{
 		Options: o, began: time.Now(), conns: map[ids.Device]*Conn{}, byID: map[hop.ConnID]*Conn{},
-		keepalive: timing.Keepalive, phase: rand.Float64(), lookUpIPs: net.DefaultResolver.LookupNetIP,
+		keepalive: timing.Keepalive, phase: rand.Float64(), lookUpIPs: lookUpRoutable,
 	}
 }
 
