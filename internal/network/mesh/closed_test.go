@@ -149,3 +149,9 @@ func (n *names) point(name string, ips ...string) {
 	defer n.mu.Unlock()
 	n.records[name] = ips
 }
+
+func (n *names) questions() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.asked
+}

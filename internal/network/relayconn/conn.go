@@ -307,7 +307,7 @@ func (c *Conn) noteStatus(now time.Time, s hop.Status) {
 		c.noteSuccessor(s.Successor)
 	}
 	c.answered(now, s)
-	c.set.compare = len(c.set.doubled) > 0
+	c.set.compare = c.set.compare || len(c.set.doubled) > 0 || c.isScout
 	// Each packet from an address that the relay doubts draws the challenge, but one answer at a time is enough.
 	if s.Challenge != 0 && (s.Challenge != c.challenge || c.pings == 0) {
 		c.challenge, c.pings = s.Challenge, 0

@@ -194,6 +194,7 @@ func (c *Conn) giveWay(now time.Time, heir *Conn) {
 
 // discard ends a connection that no address leads to any more, and sends its routes elsewhere.
 func (c *Conn) discard(now time.Time) {
+	c.recallScout(now)
 	c.close(now)
 	c.forgetKey()
 	c.wanted, c.spare, c.down = false, false, true

@@ -32,7 +32,10 @@ func (f family) has(ip netip.AddrPort) bool { return ip.Addr().Is4() == (f == ip
 // host is what is known of one HOST:PORT of a relay.
 type host struct {
 	hostPort string
-	// ips are its IP addresses, of which the one at ip is in use.
+	// named are the IP addresses that it was last said to have, and proven the last at which the relay's key answered.
+	named  []netip.AddrPort
+	proven netip.AddrPort
+	// ips are both of those. The one at ip is in use.
 	ips []netip.AddrPort
 	ip  int
 	// stale says that the name should be looked up again. The old IP addresses serve until then.
@@ -63,23 +66,34 @@ func (h *host) doubtName(now time.Time) {
 
 // replace takes one family's IP addresses. The families stand in turn, so that one that is broken costs one ping.
 func (h *host) replace(f family, found []netip.AddrPort) {
-	used := h.inUse()
-	first, second := slices.DeleteFunc(slices.Clone(h.ips), f.has), found
-	if len(h.ips) > 0 && f.has(h.ips[0]) {
+	first, second := slices.DeleteFunc(slices.Clone(h.named), f.has), found
+	if len(h.named) > 0 && f.has(h.named[0]) {
 		first, second = second, first
 	}
-	for h.ips = nil; len(first)+len(second) > 0; first, second = second, first {
+	for h.named = nil; len(first)+len(second) > 0; first, second = second, first {
 		if len(first) > 0 {
-			h.ips, first = append(h.ips, first[0]), first[1:]
+			h.named, first = append(h.named, first[0]), first[1:]
 		}
 	}
-	h.ip = max(slices.Index(h.ips, used), 0)
+	h.arrange(h.inUse())
+}
+
+// arrange lists the IP addresses, and uses a given one if it is among them. The proven one stays near the front,
+// however many others the name has now.
+func (h *host) arrange(use netip.AddrPort) {
+	if h.ips = slices.Clone(h.named); h.proven.IsValid() && !slices.Contains(h.ips, h.proven) {
+		h.ips = slices.Insert(h.ips, min(1, len(h.ips)), h.proven)
+	}
+	h.ip = max(slices.Index(h.ips, use), 0)
 }
 
 // resolve reports whether there is an IP address to send to. A name is looked up in the background.
 func (c *Conn) resolve(now time.Time) bool {
 	if c.set.Web != nil { // which looks the name up as it dials
 		return c.stream != nil
+	}
+	if c.isScout {
+		return true
 	}
 	if c.set.storage {
 		c.doubtName(now)
@@ -129,23 +143,30 @@ func (c *Conn) lookUp(f family, ask func(context.Context) ([]netip.Addr, error))
 	})
 }
 
-// useIPs takes the answer to a look-up that began after so many pings. It stays at the IP address in use unless the name has left it.
+// useIPs takes the answer to a look-up that began after so many pings. A relay that works stays where it is.
 func (c *Conn) useIPs(now time.Time, f family, found []netip.AddrPort, sent int) {
-	used := c.inUse()
-	if used.IsValid() && f.has(used) && !slices.Contains(found, used) {
-		c.takeLeave(now) // callers who are still at the old one look the name up once it misses this device
-		c.dropStream()
-	}
+	used, known := c.inUse(), c.named
 	c.seal()
-	if c.replace(f, found); c.inUse() == used || !c.active {
-		return
+	c.replace(f, found)
+	fresh := slices.IndexFunc(c.named, func(ip netip.AddrPort) bool { return !slices.Contains(known, ip) })
+	switch works := c.settled && !c.down; {
+	case !c.active:
+		c.stale = c.stale || len(c.named) > 0 && !slices.Contains(c.named, c.inUse()) // it is judged when the relay is next used
+	case works && (len(c.named) == 0 || slices.Contains(c.named, used)):
+		c.recallScout(now)
+	case works:
+		if fresh >= 0 || !c.isScouting() {
+			c.sendScout(now, max(fresh, 0))
+		}
+	case fresh >= 0 && (c.inUse() != used || c.down || c.pings > 1):
+		if !used.IsValid() {
+			c.pings = min(c.pings, sent) // the rest never left
+		}
+		c.arrange(c.named[fresh])
+		c.settled = false
+		c.ping(now)
+		c.release(now)
 	}
-	if !used.IsValid() {
-		c.pings = min(c.pings, sent) // the rest never left
-	}
-	c.confirmed = false
-	c.ping(now)
-	c.release(now)
 }
 
 // lookUpRoutable leaves out the addresses to which this machine has no route, lest the family that answers first be one that it lacks.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,16 +22,26 @@ func TestAConnectionFollowsItsRelaysName(t *testing.T) {
 	s.Go = func(work func(context.Context) func(time.Time)) { lookUps = append(lookUps, work) }
 	a.HostPort = "localhost:1"
 	c, former := s.Conn(a), netip.MustParseAddrPort("127.0.0.9:1")
-	c.ips, c.resolvedAt = []netip.AddrPort{former}, now
+	c.ips, c.proven, c.settled, c.resolvedAt = []netip.AddrPort{former}, former, true, now
 	for _, at := range []time.Time{now.Add(time.Minute), now.Add(time.Hour)} {
 		c.resolve(at)
 	}
 	if len(lookUps) != 2 { // one for each family
 		t.Fatal("the name was looked up", len(lookUps), "times")
 	}
-	if lookUps[0](t.Context())(now); c.endpoint().Addr == former {
+	c.Check(now)
+	lookUps[0](t.Context())(now)
+	answer(now, c.scout)
+	if s.Tend(now); c.endpoint().Addr == former {
 		t.Error("it stays at", former)
 	}
+}
+
+// answer has a copy of the relay answer a connection's ping where that went.
+func answer(now time.Time, c *Conn) {
+	status := (&hop.Status{Stamp: c.set.stamp(now)}).Frame()
+	packet := c.hello.Key.SealDown(status.Append(hop.NewRun().AppendHeader(nil, c.hello.Conn)))
+	c.receive(now, &datagram.Packet{Data: packet, Peer: c.endpoint()}, nil)
 }
 
 // named is a set that needs one relay, whose addresses are names. Each leads to the same IP addresses.
@@ -180,16 +191,21 @@ func TestANameIsSoonLookedUpAgainByStorageOrOnceAPeerIsMissed(t *testing.T) {
 func TestADeviceTakesLeaveOfTheAddressThatANameHasLeft(t *testing.T) {
 	n := newNamed(true, []string{"relay.test:1"}, firstIP)
 	n.step(t.Context())
-	n.conn.heardAt = n.now
+	answer(n.now, n.conn)
 	n.conn.useIPs(n.now, ipv4, []netip.AddrPort{netip.AddrPortFrom(secondIP, 1)}, 0)
-	n.conn.seal()
-	var to []netip.Addr
-	if batch := n.Take(); batch != nil {
-		for _, p := range batch.Packets {
-			to = append(to, p.Peer.Addr.Addr())
+	sentTo := func() (to []netip.Addr) {
+		for _, p := range n.step(t.Context()) {
+			if prefix, _ := hop.ParsePrefix(p.Data); prefix.Conn == n.conn.hello.Conn {
+				to = append(to, p.Peer.Addr.Addr())
+			}
 		}
+		return to
 	}
-	if len(to) != 2 || to[0] != firstIP || to[1] != secondIP {
+	if to := sentTo(); len(to) > 0 {
+		t.Error("before the new address had answered, packets went to", to)
+	}
+	answer(n.now, n.conn.scout)
+	if to := sentTo(); !slices.Equal(to, []netip.Addr{firstIP, secondIP}) {
 		t.Error("packets went to", to)
 	}
 }

@@ -27,6 +27,9 @@ type reach struct {
 	hosts map[string]*host
 	// settled says that the relay has answered at the IP address in use, since that was chosen.
 	settled bool
+	// scout tries where the name now leads. warned says that the log tells of its failure.
+	scout           *Conn
+	isScout, warned bool
 	// passWorks says that the relay has taken a hello with the pass of the address in use.
 	passWorks bool
 
@@ -143,7 +146,7 @@ func (c *Conn) heardBy(now time.Time, from datagram.Endpoint) {
 	c.byTCP = from.Stream != nil
 	// The relay challenges each change of address. To follow every late answer would keep it doing so for ever.
 	if i := slices.Index(c.ips, from.Addr); i >= 0 && (!c.settled || c.byTCP) {
-		c.ip, c.settled = i, true
+		c.ip, c.proven, c.settled = i, from.Addr, true
 	}
 	if c.byTCP {
 		// A relay that works by UDP is heard at each keepalive. The network may have changed without notice.
@@ -217,7 +220,7 @@ func (c *Conn) dialStream(trial []byte) {
 }
 
 func (c *Conn) dialOrder() []netip.AddrPort {
-	first := c.fruitless % max(len(c.ips), 1)
+	first := (max(slices.Index(c.ips, c.proven), 0) + c.fruitless) % max(len(c.ips), 1)
 	return slices.Concat(c.ips[first:], c.ips[:first])
 }
 

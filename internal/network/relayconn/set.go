@@ -272,6 +272,9 @@ func (s *Set) Tend(now time.Time) {
 		if s.compareCopies(now); rehome || s.rehome {
 			s.chooseHomes(now)
 		}
+		for _, c := range s.tended {
+			c.followScout(now)
+		}
 		// Keepalives leave together, so that a phone's radio wakes once for them all.
 		together := slices.ContainsFunc(s.tended, func(c *Conn) bool { return c.confirmed && !c.down && !now.Before(c.keepaliveAt()) })
 		if together && s.lapses(now) {
