@@ -9,8 +9,8 @@ import (
 var (
 	// These are for carriers' NATs and overlay networks (RFC 6598), and for a translator inside the machine (RFC 7335).
 	sharedRange, translatorRange = netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("192.0.0.0/29")
-	// afar are addresses for documentation, to which only a default route leads.
-	afar = []netip.Addr{netip.MustParseAddr("203.0.113.1"), netip.MustParseAddr("2001:db8::1")}
+	// These are for documentation, so only a default route leads there.
+	afar4, afar6 = netip.MustParseAddr("203.0.113.1"), netip.MustParseAddr("2001:db8::1")
 )
 
 // IsPublic reports whether an address means the same all over the internet.
@@ -28,6 +28,12 @@ func SourceFor(to netip.Addr) (netip.Addr, bool) {
 	return conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap(), true
 }
 
+// HasIPv6 reports whether this machine has a route to the internet by IPv6.
+func HasIPv6() bool {
+	_, ok := SourceFor(afar6)
+	return ok
+}
+
 // OwnAddresses returns those by which other machines might reach this one. First come the ones from which it sends to
 // the internet, then public ones, and then the rest. Those of idle interfaces, such as an empty bridge, are left out.
 func OwnAddresses() (found []netip.Addr) {
@@ -36,7 +42,7 @@ func OwnAddresses() (found []netip.Addr) {
 			found = append(found, a)
 		}
 	}
-	for _, to := range afar {
+	for _, to := range []netip.Addr{afar4, afar6} {
 		source, _ := SourceFor(to)
 		add(source)
 	}

@@ -112,3 +112,24 @@ func TestADeviceFollowsANameThatRightlyChanges(t *testing.T) {
 		})
 	}
 }
+
+// The relay stands in for the translator, by listening at the address that stands for its own.
+func TestARelayWithAnIPv4NumberIsReachedThroughNAT64(t *testing.T) {
+	for name, c := range map[string]struct{ known, translated string }{
+		"the usual prefix": {"64:ff9b::192.0.0.170", "64:ff9b::198.19.0.1"},
+		"a prefix of 48":   {"2001:2:1:c000:0:aa00::", "2001:2:1:c613:0:100::"},
+	} {
+		byUDPAndByTCP(t, name, func(t *testing.T) {
+			addInterface(t, "uplink", false, "2001:2:2::1/64")
+			shell(t, "ip -6 route add default dev uplink; ip address add "+c.translated+" dev lo")
+			names := startNames(t, nil)
+			names.point("ipv4only.arpa", "192.0.0.170", c.known)
+			r := startRelayAt(t, c.translated)
+			server := startMember(t, "server", "phone", r.at(c.translated)).awaitHomes(t, 1)
+			t.Log(startMember(t, "phone", "server", r.at("198.19.0.1")).reach(t, server.id, 4*time.Second))
+			if n := names.questions(); n != 1 {
+				t.Error("DNS was asked", n, "times")
+			}
+		})
+	}
+}

@@ -32,6 +32,8 @@ func (f family) has(ip netip.AddrPort) bool { return ip.Addr().Is4() == (f == ip
 // host is what is known of one HOST:PORT of a relay.
 type host struct {
 	hostPort string
+	// number is valid unless HOST is a name.
+	number netip.Addr
 	// named are the IP addresses that it was last said to have, and proven the last at which the relay's key answered.
 	named  []netip.AddrPort
 	proven netip.AddrPort
@@ -44,6 +46,16 @@ type host struct {
 	// These are by family.
 	resolving    [2]bool
 	lookupErrors [2]error
+}
+
+func newHost(hostPort string) *host {
+	h := &host{hostPort: hostPort}
+	if ip, err := netip.ParseAddrPort(hostPort); err == nil {
+		h.number = ip.Addr().Unmap()
+		h.named = []netip.AddrPort{netip.AddrPortFrom(h.number, ip.Port())}
+		h.ips = h.named
+	}
+	return h
 }
 
 func (h *host) name() string {
@@ -101,11 +113,13 @@ func (c *Conn) resolve(now time.Time) bool {
 	if !c.stale && now.Sub(c.resolvedAt) < nameLasts && (len(c.ips) > 0 || c.resolving != [2]bool{}) {
 		return c.hasEndpoint()
 	}
-	c.stale, c.resolvedAt = false, now
-	if ip, err := netip.ParseAddrPort(c.hostPort); err == nil {
-		c.ips = []netip.AddrPort{netip.AddrPortFrom(ip.Addr().Unmap(), ip.Port())}
+	if c.number.IsValid() {
+		if c.seekTranslator() {
+			c.stale, c.resolvedAt = false, now
+		}
 		return true
 	}
+	c.stale, c.resolvedAt = false, now
 	name := c.name()
 	for _, f := range []family{ipv4, ipv6} {
 		c.lookUp(f, func(ctx context.Context) ([]netip.Addr, error) { return c.set.lookUpIPs(ctx, f.network(), name) })

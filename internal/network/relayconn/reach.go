@@ -68,7 +68,7 @@ func (c *Conn) learn(a relayaddr.Address) {
 	}
 	c.makeRoom()
 	if c.addresses = append(c.addresses, a); c.host == nil {
-		c.host = &host{hostPort: a.HostPort}
+		c.host = newHost(a.HostPort)
 		c.hosts = map[string]*host{a.HostPort: c.host}
 	} else if c.down {
 		c.useAddress(len(c.addresses) - 1)
@@ -101,7 +101,7 @@ func (c *Conn) useAddress(i int) {
 	}
 	hostPort := c.addresses[i].HostPort
 	if c.hosts[hostPort] == nil {
-		c.hosts[hostPort] = &host{hostPort: hostPort}
+		c.hosts[hostPort] = newHost(hostPort)
 	}
 	c.address, c.host, c.settled = i, c.hosts[hostPort], false
 	c.stale = true
