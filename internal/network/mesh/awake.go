@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"context"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -26,8 +25,6 @@ type awake struct {
 	// writer builds and writes all packets, so that they leave in order. writing is set while it does so without the lock.
 	writer  *loop.Task
 	writing bool
-	// interfaces caches this machine's addresses.
-	interfaces []netip.Addr
 	// packet is where a session's packet is built.
 	packet [session.MaxPacket]byte
 }

@@ -97,6 +97,7 @@ type Mesh struct {
 	calls     handshakes
 	records   records
 	counts    counts
+	own       ownAddresses
 	// forwardCap bounds the bytes that are forwarded for all peers.
 	forwardCap *rate.Limiter
 	// asideFor is the strand for whose sake the device stands aside, or zero.
@@ -306,10 +307,10 @@ func (m *Mesh) Changed() {
 	defer m.mu.Unlock()
 	now := time.Now()
 	m.relays.Changed(now)
+	m.own.readAt = time.Time{}
 	if m.awake == nil {
 		return
 	}
-	m.awake.interfaces = nil
 	for _, p := range m.peers.byID {
 		p.search, p.punchAfter, p.punches = search{}, time.Time{}, 0
 		for _, c := range p.circuits {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
-	"github.com/strandline/strandline/internal/network/datagram"
 	"github.com/strandline/strandline/internal/network/hop"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/session"
@@ -134,6 +133,9 @@ func (c *circuit) echoed(now time.Time, from route) {
 func (c *circuit) tryPunch(now time.Time) time.Time {
 	p, state := c.peer, &c.punch
 	worthIt := state.messages >= link.DirectAfter && c.route.isProven() && !c.route.isDirect() && c.Silence(now) < timing.TryElsewhere
+	if worthIt && now.Before(p.punchAfter) {
+		p.mesh.readOwnAddresses(now) // new ones end the wait
+	}
 	if state.tries == 0 && worthIt && now.After(p.punchAfter) && c == p.current && c.mayPunch(now) {
 		p.punches++
 		p.punchAfter = now.Add(task.Backoff(p.punches, timing.MinRelayRest, timing.MaxPunchGap))
@@ -156,31 +158,6 @@ func (c *circuit) tryPunch(now time.Time) time.Time {
 		}
 	}
 	return state.nextAt
-}
-
-// offer sends the address that the relay sees, and those of this machine for a peer on the same network.
-func (c *circuit) offer(now time.Time, way route, kind byte) {
-	a := c.peer.mesh.awake
-	local := a.socket.Local()
-	var addresses []netip.AddrPort
-	if way.relay != nil && way.relay.Observed().IsValid() {
-		addresses = append(addresses, way.relay.Observed())
-	}
-	if a.interfaces == nil {
-		if a.interfaces = []netip.Addr{local.Addr()}; local.Addr().IsUnspecified() {
-			a.interfaces = datagram.OwnAddresses()
-		}
-	}
-	for _, host := range a.interfaces {
-		if address := netip.AddrPortFrom(host, local.Port()); !slices.Contains(addresses, address) {
-			addresses = append(addresses, address)
-		}
-	}
-	body := []byte{kind}
-	for _, address := range addresses[:min(len(addresses), maxAddresses)] {
-		body = hop.AppendAddress(body, address)
-	}
-	c.signal(now, way, body)
 }
 
 // readAddresses takes a loopback address only if the relay is on this machine too.
