@@ -45,7 +45,7 @@ func newSocket(port udpPort, server bool) Socket {
 	} else {
 		_ = setOption(raw, unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1) // without it, Overflows is zero
 	}
-	if server && port.Local().Addr().IsUnspecified() {
+	if port.Local().Addr().IsUnspecified() {
 		if s.ipv6 {
 			_ = setOption(raw, unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1)
 		} else {

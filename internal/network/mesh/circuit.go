@@ -22,6 +22,8 @@ type route struct {
 	conn      hop.ConnID
 	direct    netip.AddrPort
 	forwarder *peer
+	// local, if valid, is the address of this machine that a direct peer calls. Its firewall takes answers from no other.
+	local netip.Addr
 }
 
 func (r route) isDirect() bool { return r.direct.IsValid() }
@@ -237,7 +239,7 @@ func (m *Mesh) send(now time.Time, to *peer, way route, class hop.Class, packet 
 	case packet == nil:
 	case way.isDirect():
 		if batch := m.relays.Batch(); len(batch.Packets) < 8*roundPackets {
-			i := batch.Add(datagram.Endpoint{Addr: way.direct})
+			i := batch.Add(datagram.Endpoint{Addr: way.direct, Local: way.local})
 			batch.Packets[i].Data = append(append(batch.Packets[i].Data, hop.Version, byte(hop.KindDirect)), packet...)
 		}
 	case way.forwarder != nil:

@@ -39,7 +39,7 @@ func (m *Mesh) receive(packets []datagram.Packet) {
 			// Nothing but a session's data is taken directly, so a stranger who finds the port gets no answer.
 			if kind, index, ok := session.Classify(p.Data[2:]); ok && kind == session.KindData {
 				if c := m.peers.byIndex[index]; c != nil && c.mayGoDirect() {
-					c.receive(now, route{direct: p.Peer.Addr}, p.Data[2:])
+					c.receive(now, route{direct: p.Peer.Addr, local: p.Peer.Local}, p.Data[2:])
 				}
 			}
 		}
@@ -164,7 +164,7 @@ func (c *circuit) follow(now time.Time, from route, a *session.Arrival) {
 	asked := a.Flags&session.Follow != 0 && (!c.caller || !c.Leading() || c.Stalled())
 	switch {
 	case from == c.route || c.route.isSet() && !a.Newest:
-	case from.isDirect() && from.direct != c.punch.proven:
+	case from.isDirect() && from.direct != c.punch.proven.direct:
 		if a.Signal == nil {
 			c.probeBack(now, from)
 		}

@@ -236,8 +236,8 @@ func (c *circuit) timedOut(now time.Time, pinged bool) (goOn bool) {
 	}
 	// A direct path is left when it falls idle, and only a relay can arrange another. Without one, the old path may still work.
 	// No relay carries this probe, so it takes nothing from the budget, which a dead relay soon uses up.
-	if c == p.current && at != nil && at.Suspect() && c.punch.proven.IsValid() && c.mayGoDirect() {
-		c.probe(now, route{direct: c.punch.proven}, untimed)
+	if c == p.current && at != nil && at.Suspect() && c.punch.proven.isDirect() && c.mayGoDirect() {
+		c.probe(now, c.punch.proven, untimed)
 	}
 	longSilence := timing.TryElsewhere + 2*delay
 	if silence < longSilence {

@@ -43,8 +43,8 @@ type punch struct {
 	tries     int
 	nextAt    time.Time
 	addresses []netip.AddrPort
-	// proven is the latest address at which the peer has shown that it receives.
-	proven netip.AddrPort
+	// proven is the latest direct route on which the peer has shown that it receives.
+	proven route
 	// offeredAt and answeredAt ration what a peer can make this device send to addresses of its choosing.
 	offeredAt, answeredAt time.Time
 	// No path is sought before shunnedUntil, since one has proved worse than a relay so many times.
@@ -118,7 +118,7 @@ func (c *circuit) probeBack(now time.Time, from route) {
 func (c *circuit) echoed(now time.Time, from route) {
 	stillSilent := c.probes > 0 && c.probedAt.After(now.Add(-c.Silence(now)))
 	if from.isDirect() {
-		c.punch.proven, c.punch.tries, c.peer.punches = from.direct, 0, 0
+		c.punch.proven, c.punch.tries, c.peer.punches = from, 0, 0
 	}
 	punched := from.isDirect() && !c.route.isDirect() && c.mayPunch(now)
 	if from != c.route && (punched || stillSilent) {
