@@ -141,6 +141,8 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [One sender, and what it took to keep a crowd from flooding a link](congestion.md)
 - [Lossy links](lossy-links.md)
 - [Homing](homing.md)
+- [What a device believes of a relay's name](relay-names.md)
+- [Believing the right signs on a real network](real-networks.md)
 - [A relay's death at full load](relay-death.md)
 - [Relay hints](relay-hints.md)
 - [Changing relays without cutting anyone off](changing-relays.md)

@@ -492,3 +492,11 @@ Models that had made none of these changes judged them, by reading unless a row 
 | `openSaving`, in `tests/history`, vouches for an only voter at its start | Its relay keeps no marks, so the start would wait, and the tests could not roll it back unnoticed | not yet judged |
 | `TestTheFateOfADisk` also demands `Unmarked` | A new field | not yet judged |
 | The simulator and `strandlab faults` (`only-voter-rollback`) roll an only voter back | They never did. Their checks are the same | not yet judged |
+
+### Relays' names
+
+| Change | Verdict |
+|---|---|
+| `TestAConnectionFollowsItsRelaysName` and `TestADeviceTakesLeaveOfTheAddressThatANameHasLeft` have the relay's key answer at the new address before they demand the move and the goodbye, since moving sooner was [the fault](relay-names.md). The second also demands that nothing is sent before. The first counts two look-ups, one for each family | Not yet judged |
+| `TestARefusedStreamLeadsToANamesNextIPAddress` and `TestASilentStreamLeadsToANamesNextIPAddress` have the first IP address take connections, where a name that can't be looked up made the first dial fail. A dial now passes a closed port by itself, so they would have passed untested | Not yet judged |
+| Mechanical: the arguments of `datagram.Dial` and `announced`; the fake resolver of `relayconn` answers only for IPv4; `check` in `mesh` is shared | Not yet judged |
