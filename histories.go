@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/invite"
@@ -81,11 +82,15 @@ func (s *Strand) ChooseWith(ctx context.Context, history string, o ChooseOptions
 }
 
 func (s *Strand) parseRecoveryKey(key string) (ed25519.PrivateKey, error) {
+	return recoveryKeyOf(s.strand().ID(), key)
+}
+
+func recoveryKeyOf(id ids.Strand, key string) (ed25519.PrivateKey, error) {
 	k, err := invite.ParseRecoveryKey(key)
 	if err != nil {
 		return nil, err
 	}
-	return k.Private(s.strand().ID())
+	return k.Private(id)
 }
 
 // firstNames lists as many devices as a warning has room for.

@@ -46,6 +46,10 @@ func (s *Strand) Members(ctx context.Context, opts ...Option) ([]Member, error) 
 	if err != nil {
 		return nil, err
 	}
+	return membersOf(r), nil
+}
+
+func membersOf(r *roster.Roster) []Member {
 	devices := map[string][]Device{}
 	for _, id := range slices.SortedFunc(maps.Keys(r.Devices), ids.Device.Compare) {
 		d := r.Devices[id]
@@ -58,7 +62,7 @@ func (s *Strand) Members(ctx context.Context, opts ...Option) ([]Member, error) 
 		members = append(members, Member{ID: m.ID, Name: m.Name, Can: m.Caps.String(), Role: m.Role, Removed: m.Removed, Devices: append([]Device{}, devices[m.ID]...)})
 	}
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) })
-	return members, nil
+	return members
 }
 
 // ownChangeWait is how long a change of roster waits to show in the local replica.

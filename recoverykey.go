@@ -79,7 +79,7 @@ func (s *Strand) recoverWithKey(ctx context.Context, o RecoverOptions) (Recovery
 	if err != nil {
 		return Recovery{}, err
 	}
-	return s.recover(ctx, private, o)
+	return s.recover(ctx, private, o, nil)
 }
 
 // removeLost removes the device that made a recovery key, once this one has used the key. Repeating it does no harm,

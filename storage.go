@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/strands/recovery"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/invite"
@@ -176,6 +177,10 @@ type Recovery struct {
 	// Adopted is the position of the replica that the strand continues from, and Position the first one afterwards.
 	Adopted  Position `json:"adopted"`
 	Position Position `json:"position"`
+	// FromBackup says that [Node.RecoverFrom] found no copy with more commits than its file.
+	FromBackup bool `json:"from_backup,omitempty"`
+	// KeyUnused says that it rests on a recovery key, with which the admin can now join.
+	KeyUnused bool `json:"key_unused,omitempty"`
 	// Warning says which promises the recovery suspended, and what each member must do.
 	Warning string `json:"warning"`
 	// Address is the recovered strand's, which each other member passes to [Node.Join]. It is empty if there is no relay.
@@ -209,22 +214,18 @@ func (s *Strand) RecoverWith(ctx context.Context, o RecoverOptions) (Recovery, e
 	if o.RecoveryKey != "" {
 		return s.recoverWithKey(ctx, o)
 	}
-	return s.recover(ctx, nil, o)
+	return s.recover(ctx, nil, o, nil)
 }
 
 // devicesCalled finds devices by their ids, which the roster may lack, or by any name for them or their members.
 // singly are those that were not named by way of their member.
-func (s *Strand) devicesCalled(names []string) (devices, singly []ids.Device, err error) {
+func (s *Strand) devicesCalled(names []string, from *recovery.Backup) (devices, singly []ids.Device, err error) {
 	for _, name := range names {
 		if d, err := ids.ParseDevice(strings.TrimSpace(name)); err == nil {
 			devices, singly = append(devices, d), append(singly, d)
 			continue
 		}
-		r, err := s.strand().Roster()
-		if err != nil {
-			return nil, nil, err
-		}
-		target, err := r.Find(name)
+		r, target, err := s.findForRecovery(name, from)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -240,16 +241,31 @@ func (s *Strand) devicesCalled(names []string) (devices, singly []ids.Device, er
 	return devices, singly, nil
 }
 
-func (s *Strand) recover(ctx context.Context, key ed25519.PrivateKey, o RecoverOptions) (Recovery, error) {
-	lost, forfeit, err := s.devicesCalled(o.Lost)
+// findForRecovery looks in a backup's roster first, if there is one, since the device's own may be an outline.
+func (s *Strand) findForRecovery(name string, from *recovery.Backup) (*roster.Roster, roster.Target, error) {
+	r, unknown := s.strand().Roster()
+	if from != nil {
+		if target, err := from.State.Roster.Find(name); err == nil || unknown != nil {
+			return from.State.Roster, target, err
+		}
+	}
+	if unknown != nil {
+		return nil, roster.Target{}, failure.New(ErrInvalid, "this device has lost its copy, so it can't tell who %q is: give the device's whole id, which `strandline recover` prints", name)
+	}
+	target, err := r.Find(name)
+	return r, target, err
+}
+
+func (s *Strand) recover(ctx context.Context, key ed25519.PrivateKey, o RecoverOptions, from *recovery.Backup) (Recovery, error) {
+	lost, forfeit, err := s.devicesCalled(o.Lost, from)
 	if err != nil {
 		return Recovery{}, err
 	}
-	trusted, _, err := s.devicesCalled(o.Trust)
+	trusted, _, err := s.devicesCalled(o.Trust, from)
 	if err != nil {
 		return Recovery{}, err
 	}
-	options := strand.RecoverOptions{Key: key, Lost: lost, Forfeit: forfeit, Trusts: func(d ids.Device) bool { return slices.Contains(trusted, d) }}
+	options := strand.RecoverOptions{Backup: from, Key: key, Lost: lost, Forfeit: forfeit, Trusts: func(d ids.Device) bool { return slices.Contains(trusted, d) }}
 	p := s.strand()
 	r, err := onDisk(ctx, p.node, true, func() (strand.Recovery, error) { return p.RecoverWith(ctx, options) })
 	if err != nil {
@@ -272,7 +288,18 @@ func (s *Strand) recover(ctx context.Context, key ed25519.PrivateKey, o RecoverO
 	if waiting := p.Outbox().Deferred(); waiting > 0 {
 		warning += fmt.Sprintf(" This device's %d queued writes are sent once the strand is written to or given storage, or you wait for one, so restore any newer export first.", waiting)
 	}
+	if from != nil {
+		warning += " Every invitation and recovery key has ended, but for one with which the admin has yet to join: make new ones, and then a new backup."
+	}
+	if r.FromBackup && key == nil && !from.State.Roster.Admits(p.node.Device()) {
+		warning += " This device joined after the backup, so those that know of that will need `strandline join --overrule`."
+	}
+	if len(r.Removed) > 0 {
+		warning += fmt.Sprintf(" These devices have been removed since the backup, and stay out: %s.", firstNames(r.Removed))
+	}
 	warning += " No other device commits here until its user joins again, with the strand's new address or a new link. It keeps its identity and its queued writes."
 	address, _ := s.Address() // a strand with no relay has none
-	return Recovery{Adopted: r.Adopted, Position: r.Position, Warning: warning, Address: address}, nil
+	members, _ := p.Roster()  // it has one now
+	unused := key != nil && recovery.MayRecover(members, ids.DeviceOf(key))
+	return Recovery{Adopted: r.Adopted, Position: r.Position, FromBackup: r.FromBackup, KeyUnused: unused, Warning: warning, Address: address}, nil
 }

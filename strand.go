@@ -255,7 +255,7 @@ var hungExports task.Abandoned
 func awaitExport(ctx context.Context, path string, export func() error) error {
 	var err error
 	if !hungExports.Await(ctx, time.Second, func() { err = export() }) {
-		return errors.Join(failure.New(ErrUnknownOutcome, "export to %s: a disk is not answering, and may yet replace the file", path), ctx.Err())
+		return errors.Join(failure.New(ErrUnknownOutcome, "writing %s: a disk is not answering, and may yet replace the file", path), ctx.Err())
 	}
 	return err
 }

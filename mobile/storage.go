@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 )
 
 // RelaysJSON lists the addresses of the strand's relays.
@@ -53,7 +55,7 @@ func (s *Strand) Recover(timeoutMillis int64) (*Recovery, error) {
 // RecoverWithKey is Recover for any member's device, when the admin's own was lost along with the majority.
 // It leaves the key unused, for the admin to pass to [Node.JoinWithRecoveryKey] with this device's new [Strand.Address].
 func (s *Strand) RecoverWithKey(key string, timeoutMillis int64) (*Recovery, error) {
-	return s.runRecovery(timeoutMillis, func(ctx context.Context) (strandline.Recovery, error) { return s.strand.RecoverWithKey(ctx, key) })
+	return s.node.runRecovery(timeoutMillis, func(ctx context.Context) (strandline.Recovery, error) { return s.strand.RecoverWithKey(ctx, key) })
 }
 
 // RecoverWithout is Recover, or with a key RecoverWithKey, that doesn't wait for some storage devices, which are gone for good.
@@ -65,13 +67,28 @@ func (s *Strand) RecoverWithout(lost, key string, timeoutMillis int64) (*Recover
 // RecoverTrusting is RecoverWithout that may adopt the copy of some devices without storage, whose users could have altered it.
 // trust has their ids, separated by spaces.
 func (s *Strand) RecoverTrusting(trust, lost, key string, timeoutMillis int64) (*Recovery, error) {
-	return s.runRecovery(timeoutMillis, func(ctx context.Context) (strandline.Recovery, error) {
+	return s.node.runRecovery(timeoutMillis, func(ctx context.Context) (strandline.Recovery, error) {
 		return s.strand.RecoverWith(ctx, strandline.RecoverOptions{RecoveryKey: key, Lost: strings.Fields(lost), Trust: strings.Fields(trust)})
 	})
 }
 
-func (s *Strand) runRecovery(timeoutMillis int64, run func(context.Context) (strandline.Recovery, error)) (*Recovery, error) {
-	return within(s.node, millis(timeoutMillis), func(ctx context.Context) (*Recovery, error) {
+// RecoverFrom recovers a strand with a backup, even on a device with no copy, or with an admin's recovery key on a new one.
+// optionsJSON has the fields of the route POST S/recover, and must set confirm_members: see [Node.ReadBackupJSON].
+func (n *Node) RecoverFrom(name, path, optionsJSON string, timeoutMillis int64) (*Recovery, error) {
+	var o strandline.RecoverFromOptions
+	if err := jsonapi.Parse([]byte(optionsJSON), &o); err != nil {
+		return nil, coded(failure.New(failure.Invalid, "the options are malformed: %v", err))
+	}
+	return n.runRecovery(timeoutMillis, func(ctx context.Context) (strandline.Recovery, error) { return n.node.RecoverFrom(ctx, name, path, o) })
+}
+
+// ReadBackupJSON checks all of a backup, and gives its strand, name, position, time and members.
+func (n *Node) ReadBackupJSON(path string, timeoutMillis int64) (string, error) {
+	return within(n, millis(timeoutMillis), abandoning(func(ctx context.Context) (string, error) { return toJSON(strandline.ReadBackup(ctx, path)) }))
+}
+
+func (n *Node) runRecovery(timeoutMillis int64, run func(context.Context) (strandline.Recovery, error)) (*Recovery, error) {
+	return within(n, millis(timeoutMillis), func(ctx context.Context) (*Recovery, error) {
 		r, err := run(ctx)
 		if err != nil {
 			return nil, err
@@ -82,12 +99,21 @@ func (s *Strand) runRecovery(timeoutMillis int64, run func(context.Context) (str
 
 // Export writes a snapshot, at ReadFresh or ReadStale, as an ordinary SQLite file. It has its own time limit, since a strand may be large.
 func (s *Strand) Export(path, level string, timeoutMillis int64) (*Stamp, error) {
+	return s.save(s.strand.Export, path, level, timeoutMillis)
+}
+
+// Backup is [Strand.Export] for the whole strand, with its members and secrets, on an admin's device or a storage device.
+func (s *Strand) Backup(path, level string, timeoutMillis int64) (*Stamp, error) {
+	return s.save(s.strand.Backup, path, level, timeoutMillis)
+}
+
+func (s *Strand) save(write func(context.Context, string, ...strandline.Option) (strandline.Stamp, error), path, level string, timeoutMillis int64) (*Stamp, error) {
 	opts, err := readOptions(level)
 	if err != nil {
 		return nil, err
 	}
 	return within(s.node, millis(timeoutMillis), abandoning(func(ctx context.Context) (*Stamp, error) {
-		stamp, err := s.strand.Export(ctx, path, opts...)
+		stamp, err := write(ctx, path, opts...)
 		if err != nil {
 			return nil, err
 		}

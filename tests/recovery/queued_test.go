@@ -25,19 +25,22 @@ type club struct {
 func inClub(t *testing.T, test func(*club)) {
 	t.Helper()
 	for _, noCopy := range []bool{false, true} {
-		t.Run(fmt.Sprint("no copy: ", noCopy), func(t *testing.T) {
-			onIslands(t, func(w *islands) {
-				c, laptop := &club{islands: w, serverNode: w.open(nil), phone: w.open(nil), export: filepath.Join(w.TempDir(), "nightly.db")}, w.open(nil)
-				c.server = must(c.serverNode.Create(w.Context(), "club", strandline.CreateOptions{}))
-				must(c.server.Exec(w.Context(), "CREATE TABLE payments(payer)"))
-				c.ben = w.admit(c.server, c.phone, "write", strandline.JoinOptions{NoCopy: noCopy})
-				c.admin = w.admit(c.server, laptop, "admin", strandline.JoinOptions{})
-				c.laptop = laptop
-				w.cutOff(laptop)
-				test(c)
-			})
-		})
+		t.Run(fmt.Sprint("no copy: ", noCopy), func(t *testing.T) { inClubWith(t, noCopy, test) })
 	}
+}
+
+func inClubWith(t *testing.T, noCopy bool, test func(*club)) {
+	t.Helper()
+	onIslands(t, func(w *islands) {
+		c, laptop := &club{islands: w, serverNode: w.open(nil), phone: w.open(nil), export: filepath.Join(w.TempDir(), "nightly.db")}, w.open(nil)
+		c.server = must(c.serverNode.Create(w.Context(), "club", strandline.CreateOptions{}))
+		must(c.server.Exec(w.Context(), "CREATE TABLE payments(payer)"))
+		c.ben = w.admit(c.server, c.phone, "write", strandline.JoinOptions{NoCopy: noCopy})
+		c.admin = w.admit(c.server, laptop, "admin", strandline.JoinOptions{})
+		c.laptop = laptop
+		w.cutOff(laptop)
+		test(c)
+	})
 }
 
 func (c *club) queue(opts ...strandline.Option) string {

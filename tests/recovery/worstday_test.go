@@ -28,16 +28,17 @@ type worstDay struct {
 	admin          *handset
 	stores, phones []*handset
 	// notes has the note of each write that was queued, by its id.
-	notes   map[string]string
-	exports []string
+	notes            map[string]string
+	exports, backups []string
+	hasBackups       bool
 }
 
 func TestAQueuedWriteCountsOnceInAnyOrderOfTheWorstDay(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			onIslands(t, func(w *islands) {
-				d := &worstDay{islands: w, dice: rand.New(rand.NewPCG(seed, 0)), notes: map[string]string{}}
+				d := &worstDay{islands: w, dice: rand.New(rand.NewPCG(seed, 0)), hasBackups: seed >= 12, notes: map[string]string{}}
 				d.found()
 				d.live(d.stores[0])
 				d.cutOff(d.admin.Node)
@@ -112,6 +113,9 @@ func (d *worstDay) live(keeper *handset) {
 				d.Log("export", len(d.exports), "is at", stamp.Position)
 				d.exports = append(d.exports, path)
 			}
+			if _, err := keeper.club().Backup(d.Context(), path+".backup"); err == nil {
+				d.backups = append(d.backups, path+".backup")
+			}
 		case 4:
 			if now, err := keeper.club().Query(d.Context(), strandline.SQL("SELECT 1")); err == nil {
 				_, err := keeper.club().Undo(d.Context(), now.Position)
@@ -159,8 +163,18 @@ func (d *worstDay) recover() {
 	for _, phone := range d.phones {
 		o.Trust = append(o.Trust, phone.Device())
 	}
-	recovery := must(d.admin.club().RecoverWith(d.Context(), o))
-	d.Log("recovered from", recovery.Adopted, "at", recovery.Position)
+	usesBackup := d.hasBackups && len(d.backups) > 0
+	if !usesBackup || d.half() { // or the backup is found only afterwards
+		recovery := must(d.admin.club().RecoverWith(d.Context(), o))
+		d.Log("recovered from", recovery.Adopted, "at", recovery.Position)
+	}
+	if usesBackup {
+		from := strandline.RecoverFromOptions{RecoverOptions: o, ConfirmMembers: true, Overrule: true}
+		recovery, err := d.admin.RecoverFrom(d.Context(), "club", d.backups[d.dice.IntN(len(d.backups))], from)
+		if d.Log("a backup gives", recovery.Adopted, recovery.Position, err); err != nil && !strings.Contains(err.Error(), "holds all that the backup does") {
+			d.Fatal(err)
+		}
+	}
 	d.mayRestore(d.exports)
 	d.apart.Clear()
 	for _, phone := range d.phones {

@@ -77,7 +77,7 @@ func (b hostedBank) samples() (samples []sample) {
 	bodies := map[string]object{
 		"POST /v1/strands": {"name": "own"}, "POST /v1/join": {"link": address}, "POST /sql": {"sql": write}, "POST /outbox": {"sql": write},
 		"POST /watch": {"sql": "SELECT 1"}, "POST /export": {"path": file + "2"}, "POST /restore": {"path": file}, "POST /withdraw": {"key": "k"},
-		"PUT /members/{who}": {"can": "read"}, "POST /relays": relay, "DELETE /relays": relay,
+		"POST /backup": {"path": file + "3"}, "PUT /members/{who}": {"can": "read"}, "POST /relays": relay, "DELETE /relays": relay,
 		"POST /hosts": {"address": "none"}, "DELETE /hosts": {"address": "none"},
 	}
 	query := "?" + url.Values{"sql": {"SELECT 1"}, jsonapi.RequestParameter: {"{}"}}.Encode()

@@ -75,10 +75,6 @@ func (s *Server) forget(_ context.Context, c call) (any, error) {
 
 func strandStatus(ctx context.Context, c call) (any, error) { return c.strand.Status(ctx) }
 
-func recoverStrand(ctx context.Context, c call, q strandline.RecoverOptions) (any, error) {
-	return c.strand.RecoverWith(ctx, q)
-}
-
 func export(ctx context.Context, c call, q jsonapi.Export) (any, error) {
 	if err := checkPath(q.Path); err != nil {
 		return nil, err

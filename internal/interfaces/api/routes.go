@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"net/http"
+	"strings"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -34,6 +35,9 @@ func (s *Server) jsonRoutes() map[string]handler {
 		"PUT /v1/strands":           withUpload(s, s.create, func(q *jsonapi.Create) *string { return &q.From }),
 		"PUT" + strand + "/restore": withUpload(s, restore, func(q *jsonapi.Restore) *string { return &q.Path }),
 		"GET" + strand + "/pages":   s.snapshotPages,
+		"GET" + strand + "/backup":  s.sendBackup,
+		"POST" + strand + "/backup": with(saveBackup),
+		"PUT" + recoverRoute:        withUpload(s, s.recoverStrand, func(q *jsonapi.Recover) *string { return &q.From }),
 
 		"GET /v1/host/guests":           s.guests,
 		"DELETE /v1/host/guests/{what}": s.evict,
@@ -52,7 +56,7 @@ func (s *Server) jsonRoutes() map[string]handler {
 		"DELETE" + strand + "/copy":    dropCopy,
 		"POST" + strand + "/export":    with(export),
 		"POST" + strand + "/restore":   with(restore),
-		"POST" + strand + "/recover":   with(recoverStrand),
+		"POST" + recoverRoute:          with(s.recoverStrand),
 		"POST" + strand + "/histories": histories,
 		"POST" + strand + "/choose":    with(choose),
 
@@ -103,6 +107,9 @@ func (s *Server) jsonRoutes() map[string]handler {
 // forgetRoute must work for a strand that can't be opened.
 const forgetRoute = "DELETE" + strandRoute
 
+// recoverRoute must work for a strand that the device has never joined.
+const recoverRoute = strandRoute + "/recover"
+
 // call is one request to the JSON API.
 type call struct {
 	*http.Request
@@ -125,7 +132,7 @@ func (s *Server) answer(w http.ResponseWriter, r *http.Request, h handler) {
 		err   error
 	)
 	c := call{Request: r, w: w}
-	if name := r.PathValue("strand"); name != "" && r.Pattern != forgetRoute {
+	if name := r.PathValue("strand"); name != "" && r.Pattern != forgetRoute && !strings.HasSuffix(r.Pattern, recoverRoute) {
 		c.strand, err = s.strandCalled(r.Context(), name)
 	}
 	if err == nil {

@@ -124,15 +124,22 @@ func createUpload(dir string) (*os.File, error) {
 // A download sends a reply that is not JSON.
 type download func(http.ResponseWriter)
 
-// snapshotPages sends what an export is made from. It takes no room on the node's disk, which may be full.
-func (s *Server) snapshotPages(ctx context.Context, c call) (any, error) {
-	level := strand.Fresh
+func snapshotLevel(c call) (strand.Level, error) {
 	switch given := jsonapi.Level(c.URL.Query().Get("read")); given {
 	case "", jsonapi.Fresh:
+		return strand.Fresh, nil
 	case jsonapi.Stale:
-		level = strand.Stale
+		return strand.Stale, nil
 	default:
-		return nil, failure.New(failure.Invalid, `"read" is fresh or stale, not %.40q`, given)
+		return strand.Fresh, failure.New(failure.Invalid, `"read" is fresh or stale, not %.40q`, given)
+	}
+}
+
+// snapshotPages sends what an export is made from. It takes no room on the node's disk, which may be full.
+func (s *Server) snapshotPages(ctx context.Context, c call) (any, error) {
+	level, err := snapshotLevel(c)
+	if err != nil {
+		return nil, err
 	}
 	held, err := node.Unwrap(s.node).Strand(c.strand.ID())
 	if err != nil {

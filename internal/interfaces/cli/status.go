@@ -207,14 +207,26 @@ Every other member must then join again, with the address that this prints.`
 
 func (a *app) recoverCommand() *cobra.Command {
 	var (
-		agreed bool
-		o      strandline.RecoverOptions
+		from string
+		o    strandline.RecoverFromOptions
 	)
 	cmd := &cobra.Command{
 		Use: "recover NAME", Short: "As an admin, continue a strand whose storage majority is lost", Long: recoverWarning,
 		Args: arguments(1, 1), ValidArgsFunction: a.completing(strandNames),
+		PreRunE: func(cmd *cobra.Command, _ []string) error {
+			if from == "" && (cmd.Flags().Changed("from") || len(o.Remove) > 0 || o.Overrule) {
+				return usagef("--from needs a backup's FILE, and --remove and --overrule need --from")
+			}
+			return nil
+		},
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
-			if err := a.confirm(ctx, agreed, recoverWarning); err != nil {
+			ask := func() error { return a.confirm(ctx, o.ConfirmMembers, recoverWarning) }
+			run := func() (strandline.Recovery, error) { return s.RecoverWith(ctx, o.RecoverOptions) }
+			if from != "" {
+				ask = func() error { return a.confirmMembers(ctx, from, &o) }
+				run = func() (strandline.Recovery, error) { return s.RecoverFrom(ctx, from, o) }
+			}
+			if err := ask(); err != nil {
 				return err
 			}
 			if err := a.fromInput(ctx, &o.RecoveryKey); err != nil {
@@ -224,13 +236,13 @@ func (a *app) recoverCommand() *cobra.Command {
 			if !a.json {
 				progress.Show("Asking the other devices what they hold. A silent storage device is given 75 s...")
 			}
-			r, err := s.RecoverWith(ctx, o)
+			r, err := run()
 			if progress.Clear(); errors.Is(err, strandline.ErrNoQuorum) {
 				return withHint(err, "`strandline doctor` shows which storage devices can be reached.")
 			} else if err != nil {
 				return err
 			}
-			if o.RecoveryKey != "" {
+			if r.KeyUnused {
 				defer a.note("The key is still unused. The admin runs `strandline join ADDRESS --recovery-key KEY` on their new device, with that address.")
 			}
 			return a.tell(r, "Recovered %[1]s from position %[2]d. It continues at %[3]d.\n%[4]s\n"+
@@ -239,9 +251,12 @@ func (a *app) recoverCommand() *cobra.Command {
 				args[0], r.Adopted, r.Position, r.Warning, cmp.Or(r.Address, "ADDRESS"))
 		}),
 	}
-	yesFlag(cmd, &agreed)
+	cmd.Flags().BoolVarP(&o.ConfirmMembers, "yes", "y", false, "don't ask first; with --from, this confirms the backup's members")
+	cmd.Flags().StringVar(&from, "from", "", "go on from a backup's `FILE`, unless a device in reach holds more")
+	cmd.Flags().StringArrayVar(&o.Remove, "remove", nil, "with --from: keep out `WHO`, a member or device removed since the backup; may be repeated")
+	cmd.Flags().BoolVar(&o.Overrule, "overrule", false, "with --from: give up the commits that the strand has made without the backup's")
 	cmd.Flags().StringArrayVar(&o.Lost, "lost", nil, "don't wait for `WHO`, a device that is gone for good; may be repeated")
 	cmd.Flags().StringArrayVar(&o.Trust, "trust", nil, "take the copy of `WHO`, who has no storage and could have altered it; may be repeated")
-	cmd.Flags().StringVar(&o.RecoveryKey, "recovery-key", "", "act on an admin's `KEY`, on a device that is no admin's; - reads it from standard input")
+	cmd.Flags().StringVar(&o.RecoveryKey, "recovery-key", "", "act on an admin's `KEY`, on a device that is no admin's, or with --from on a new one; - reads it from standard input")
 	return cmd
 }

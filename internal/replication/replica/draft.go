@@ -39,11 +39,18 @@ func (r *Replica) Draft() (*Draft, error) {
 	return draftOf(head), nil
 }
 
-func draftOf(head Snapshot) *Draft {
+func draftOf(head Snapshot) *Draft { return newDraft(head, head) }
+
+func newDraft(src pages.Source, head Snapshot) *Draft {
 	return &Draft{
-		Overlay: pages.Overlay{Base: head, Changes: pages.Changes{Count: head.Count(), Pages: map[uint32]*pages.Page{}}},
+		Overlay: pages.Overlay{Base: src, Changes: pages.Changes{Count: src.Count(), Pages: map[uint32]*pages.Page{}}},
 		Index:   head.Index, Term: head.Term, Position: head.Position, Config: head.Config, Checksum: head.Checksum, head: head,
 	}
+}
+
+// DraftOn starts from pages that are not the replica's, such as a backup's. The caller must Release it.
+func (r *Replica) DraftOn(src pages.Source, s *State) *Draft {
+	return newDraft(src, Snapshot{State: s, replica: r})
 }
 
 // Release frees the snapshot beneath the draft.
@@ -51,7 +58,9 @@ func (d *Draft) Release() {
 	for _, s := range d.spills {
 		_ = s.Close() // a file that stays is deleted at the next start
 	}
-	d.head.Release()
+	if d.head.Snapshot != nil {
+		d.head.Release()
+	}
 }
 
 // Add takes the next entry.
@@ -146,14 +155,19 @@ func (d *Draft) AddStored() (err error) {
 
 // Roster returns the members as the draft has them.
 func (d *Draft) Roster() (r *roster.Roster, err error) {
-	own, err := d.head.replica.Pool.NewWriter(d) // a shared connection would remember the draft's schema
-	if err != nil {
-		return nil, err
-	}
-	defer own.Close()
-	err = own.System(func(sys programs.System) error {
+	err = d.Try(func(sys programs.System) error {
 		r, err = roster.Load(sys)
 		return err
 	})
 	return r, err
+}
+
+// Try runs fn on the draft, and throws away what it writes.
+func (d *Draft) Try(fn func(programs.System) error) error {
+	own, err := d.head.replica.Pool.NewWriter(d) // a shared connection would remember the draft's schema
+	if err != nil {
+		return err
+	}
+	defer own.Close()
+	return own.System(fn)
 }

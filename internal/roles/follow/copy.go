@@ -80,7 +80,7 @@ func (c *Copier) FromVoters(ctx context.Context, floor uint64) error {
 	c.progress.Store(new(catchup.Progress))
 	defer c.Advanced().Broadcast()
 	defer c.progress.Store(nil)
-	err := c.fetch(ctx, catchup.Options{
+	err := c.fetch(ctx, nil, catchup.Options{
 		Trusted: c.donors, Failed: c.ProbeSoon, Lag: c.Courier.Lag, AtLeast: max(floor, c.lowestAcceptable()),
 		Replica: catchingUp{feed.Backlog{Replica: c.Replica}, c.Strand}, Await: c.awaitNeed, Vet: c.vet, Expendable: c.Replica.HasAbandoned,
 	})
@@ -140,7 +140,8 @@ func (c *Copier) awaitNeed(ctx context.Context) {
 }
 
 // From takes the pages of a device that needn't be a voter, as of a log index or later. It may fail with [ErrOvertaken].
-func (c *Copier) From(ctx context.Context, donor ids.Device, index uint64) error {
+// The warrant may be nil.
+func (c *Copier) From(ctx context.Context, donor ids.Device, index uint64, warrant *wire.Signature) error {
 	defer c.progress.Store(nil)
 	fetching, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -151,7 +152,7 @@ func (c *Copier) From(ctx context.Context, donor ids.Device, index uint64) error
 		}
 		return err
 	}
-	if err := c.fetch(fetching, catchup.Options{Trusted: func() []ids.Device { return []ids.Device{donor} }, AtLeast: index, Vet: vet}); err != nil {
+	if err := c.fetch(fetching, warrant, catchup.Options{Trusted: func() []ids.Device { return []ids.Device{donor} }, AtLeast: index, Vet: vet}); err != nil {
 		return cmp.Or(context.Cause(fetching), err)
 	}
 	return c.Replica.Replaced()
@@ -207,7 +208,7 @@ func (c *Copier) lowestAcceptable() uint64 {
 }
 
 // fetch catches up over the bulk lane, and shows its progress.
-func (c *Copier) fetch(ctx context.Context, o catchup.Options) error {
+func (c *Copier) fetch(ctx context.Context, warrant *wire.Signature, o catchup.Options) error {
 	var direct, all atomic.Int64 // bytes of replies
 	metered := openAllowance(c.Strand)
 	c.allowance.Store(metered)
@@ -243,7 +244,7 @@ func (c *Copier) fetch(ctx context.Context, o catchup.Options) error {
 		if err := awaitNetwork(ctx); err != nil {
 			return nil, err
 		}
-		reply, err := c.Call(ctx, peer, lane, &wire.Call{Request: &wire.Call_Pages{Pages: request}, History: c.History()})
+		reply, err := c.Call(ctx, peer, lane, &wire.Call{Request: &wire.Call_Pages{Pages: request}, History: c.History(), Warrant: warrant})
 		size := int64(len(reply.GetBody()))
 		if all.Add(size); c.Device.Network.Path(peer).Kind == link.Direct {
 			direct.Add(size)

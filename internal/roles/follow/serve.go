@@ -43,5 +43,5 @@ func ServePages(ctx context.Context, s *local.Strand, source *feed.Source, to id
 		return nil, failure.New(failure.CatchingUp, "this device holds another history of the strand")
 	}
 	// The pages may be newer than the roster that admitted the request.
-	return &wire.Reply{Body: body}, cmp.Or(s.CheckMember(to), s.Replica.State().Roster.MayGetPages(to, s.Device.Network.Level))
+	return &wire.Reply{Body: body}, cmp.Or(s.CheckSurveyor(to, call.GetWarrant()), s.Replica.State().Roster.MayGetPages(to, s.Device.Network.Level))
 }

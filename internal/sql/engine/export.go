@@ -29,12 +29,39 @@ func ExportAt(ctx context.Context, src pages.Source, mark Mark, path string) err
 }
 
 func export(ctx context.Context, mark Mark, path string, fill func(io.Writer) error) error {
+	finish := func(partial string) error {
+		sparse, err := mayCompact(ctx, partial)
+		if err == nil {
+			err = withFile(ctx, partial, "rw", func(f *plainFile) error { return cmp.Or(f.dropAll(sqltext.PrivatePrefix), f.writeMark(mark)) })
+		}
+		if err == nil && sparse {
+			err = compact(ctx, partial)
+		}
+		if err != nil {
+			return err
+		}
+		return mark.sealFile(partial)
+	}
+	return Replacement{Verb: "export", Kind: "a SQLite database", Magic: sqliteMagic, Fill: fill, finish: finish}.At(ctx, path)
+}
+
+// Replacement writes a file that only its owner can read, and that takes the place of an earlier one only once it is whole.
+type Replacement struct {
+	// Verb and Kind name the work and the file in errors. A file of that kind starts with Magic, and no other is replaced.
+	Verb, Kind, Magic string
+	Fill              func(io.Writer) error
+	// finish, unless nil, works on the file that has been filled, and leaves it synced.
+	finish func(partial string) error
+}
+
+// At puts the file at path.
+func (r Replacement) At(ctx context.Context, path string) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target // or the link would go, and its target stay as it was
 	} else if target, notLink := os.Readlink(path); notLink == nil { // as when the disk for backups isn't mounted
-		return failure.New(failure.Invalid, "export: %s is a link to %s, which can't be found: export to that path itself", path, target)
+		return failure.New(failure.Invalid, "%s: %s is a link to %s, which can't be found: %[1]s to that path itself", r.Verb, path, target)
 	}
-	if err := checkReplaceable(path); err != nil {
+	if err := r.checkReplaceable(path); err != nil {
 		return err
 	}
 	var partial *os.File
@@ -44,28 +71,18 @@ func export(ctx context.Context, mark Mark, path string, fill func(io.Writer) er
 		partial, err = os.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	}
 	if err != nil {
-		return failure.New(blameFor(err), "export to %s: %v", path, errors.Unwrap(err))
+		return failure.New(blameFor(err), "%s to %s: %v", r.Verb, path, errors.Unwrap(err))
 	}
-	sparse := false
-	if err = errors.Join(fill(&syncingFile{file: partial}), partial.Sync(), partial.Close()); err == nil {
-		sparse, err = mayCompact(ctx, partial.Name())
+	if err = errors.Join(r.Fill(&syncingFile{file: partial}), partial.Sync(), partial.Close()); err == nil && r.finish != nil {
+		err = r.finish(partial.Name())
 	}
-	if err == nil {
-		err = withFile(ctx, partial.Name(), "rw", func(f *plainFile) error { return cmp.Or(f.dropAll(sqltext.PrivatePrefix), f.writeMark(mark)) })
-	}
-	if err == nil && sparse {
-		err = compact(ctx, partial.Name())
-	}
-	if err == nil {
-		err = mark.sealFile(partial.Name())
-	}
-	if err = cmp.Or(err, ctx.Err()); err == nil { // the caller may have given up, and exported again
+	if err = cmp.Or(err, ctx.Err()); err == nil { // the caller may have given up, and written another
 		err = secretfile.Install(partial.Name(), path)
 	}
 	if errors.Is(err, syscall.ENOSPC) {
-		return failure.New(failure.DiskFull, "export to %s: %v", path, syscall.ENOSPC)
+		return failure.New(failure.DiskFull, "%s to %s: %v", r.Verb, path, syscall.ENOSPC)
 	} else if err != nil {
-		return fmt.Errorf("export to %s: %w", path, err)
+		return fmt.Errorf("%s to %s: %w", r.Verb, path, err)
 	}
 	return nil
 }
@@ -114,24 +131,26 @@ func compact(ctx context.Context, path string) error {
 }
 
 // checkReplaceable keeps a mistyped path from destroying another kind of file, such as the device's key.
-func checkReplaceable(path string) error {
+func (r Replacement) checkReplaceable(path string) error {
 	if log := logBeside(path); log != "" { // SQLite would apply it to the new file
-		return failure.New(failure.Invalid, "export: %s exists, so a database there is in use: choose another name", log)
+		return failure.New(failure.Invalid, "%s: %s exists, so a database there is in use: choose another name", r.Verb, log)
 	}
-	if info, err := os.Stat(path); err != nil || info.Mode().IsRegular() && (info.Size() == 0 || isDatabase(path)) {
+	if info, err := os.Stat(path); err != nil || info.Mode().IsRegular() && (info.Size() == 0 || startsWith(path, r.Magic)) {
 		return nil //nolint:nilerr // creating the file reports what is wrong with the path
 	}
-	return failure.New(failure.Invalid, "export: %s exists and is not a SQLite database: choose another name", path)
+	return failure.New(failure.Invalid, "%s: %s exists and is not %s: choose another name", r.Verb, path, r.Kind)
 }
 
-func isDatabase(path string) bool {
+func isDatabase(path string) bool { return startsWith(path, sqliteMagic) }
+
+func startsWith(path, magic string) bool {
 	file, err := os.Open(path)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	magic, _ := bufio.NewReader(file).Peek(len(sqliteMagic))
-	return string(magic) == sqliteMagic
+	start, _ := bufio.NewReader(file).Peek(len(magic))
+	return string(start) == magic
 }
 
 // syncEvery keeps the bytes that wait for the disk few. The syncs of commits on that disk queue behind them.

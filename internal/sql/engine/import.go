@@ -23,6 +23,9 @@ import (
 
 const sqliteMagic = "SQLite format 3\x00"
 
+// BackupTitle opens a file from `strandline backup`, which is easily given in place of an export.
+const BackupTitle = "Strandline backup"
+
 // Import turns a SQLite database, in any journal mode and with any page size, or a SQL script, into the pages of a new
 // strand. An export's system tables are dropped, and any other object that a strand can't use is an error.
 // The pages live in tmp until cleanUp is called.
@@ -124,6 +127,9 @@ func importInto(ctx context.Context, path, target string, tmp TempSpace) (o orig
 	script := bufio.NewReader(input)
 	peeked, _ := script.Peek(validFor) // a shorter file is a script
 	header := string(peeked)
+	if strings.HasPrefix(header, BackupTitle) {
+		return o, errors.New("it is a backup, which is for `strandline recover NAME --from FILE`: give an export")
+	}
 	isScript := !strings.HasPrefix(header, sqliteMagic)
 	hasVersion := !isScript
 	if isScript {

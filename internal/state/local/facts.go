@@ -68,6 +68,15 @@ func (s *Strand) CheckMember(d ids.Device) error {
 	return err
 }
 
+// CheckSurveyor is CheckMember for the calls of a recovery, which a stranger may make with a recovery key's warrant.
+func (s *Strand) CheckSurveyor(d ids.Device, warrant *wire.Signature) error {
+	state := s.Replica.State()
+	if !state.Usable() {
+		return replica.ErrCopying
+	}
+	return state.Roster.CheckSurveyor(s.ID, d, warrant)
+}
+
 // MemberOf is CheckMember, and returns the member's id.
 func (s *Strand) MemberOf(d ids.Device) (string, error) {
 	state := s.Replica.State()

@@ -96,8 +96,7 @@ var errLinkPredatesRecovery = failure.New(failure.InviteInvalid,
 // Redeem uses an invitation. Repeating it from the same device does no harm, so a joiner that crashed can resume.
 // The link, the name and the wish for a copy replace those of an earlier try.
 func (j *Joiner) Redeem(ctx context.Context, l invite.Link, memberName string, noCopy bool) error {
-	j.callers.Add(1)
-	defer j.callers.Add(-1)
+	defer j.Hold()()
 	if m := j.Membership(); m.GetJoinedAt() == 0 && (m.GetLink() != l.String() || m.GetMemberName() != wire.Text(memberName) || m.GetNoCopy() != noCopy) {
 		err := j.Remember(func(m *wire.Membership) {
 			if m.GetJoinedAt() == 0 && !mayHaveStorage(m) {
@@ -110,6 +109,12 @@ func (j *Joiner) Redeem(ctx context.Context, l invite.Link, memberName string, n
 		}
 	}
 	return j.redeem(ctx, l, memberName)
+}
+
+// Hold keeps the link from being redeemed in the background, until release is called.
+func (j *Joiner) Hold() (release func()) {
+	j.callers.Add(1)
+	return func() { j.callers.Add(-1) }
 }
 
 func (j *Joiner) redeem(ctx context.Context, l invite.Link, memberName string) error {

@@ -34,7 +34,7 @@ func (s Survivor) asideOf(d ids.Device, reply *wire.Reply, way *arbiter.Move) *a
 	a.way, a.chosen = way, wire.Unmarshal(reply.GetBody(), closure) == nil && slices.ContainsFunc(closure.GetKept(), s.GivesUpOwnHistory)
 	// A thief with the old storage can choose too. If this history doesn't know the chooser for an admin, a person must judge.
 	if a.chosen && !slices.ContainsFunc(closure.GetKept(), func(c *wire.Choice) bool {
-		return s.GivesUpOwnHistory(c) && s.Replica.State().Roster.CheckChoice(s.Strand, c) == nil
+		return s.GivesUpOwnHistory(c) && s.state().Roster.CheckChoice(s.Strand, c) == nil
 	}) {
 		a.way = nil
 	}
@@ -44,7 +44,7 @@ func (s Survivor) asideOf(d ids.Device, reply *wire.Reply, way *arbiter.Move) *a
 // betterHistory returns the answer from the latest history that the recovery should rather go on from, or the zero one.
 func (s Survivor) betterHistory(surveyed, answers []progress) (better progress) {
 	isOffered := len(surveyed) > 0 || slices.ContainsFunc(answers, func(p progress) bool { return p.index != 0 })
-	own := s.Replica.State()
+	own := s.state()
 	isGone := !isOffered && own.History() != council.History(s.Voters.Voters())
 	for _, p := range answers {
 		a := p.aside

@@ -45,7 +45,7 @@ func (s Survivor) lookAgain(ctx context.Context, draft *replica.Draft, surveyed 
 	if better := s.betterHistory(surveyed, answers); better.aside != nil {
 		return []progress{better}, s.Leave(*better.aside.way)
 	}
-	r := s.Replica.State().Roster
+	r := s.state().Roster
 	for _, a := range answers {
 		votes := slices.Contains(voters, a.device)
 		switch {

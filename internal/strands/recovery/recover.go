@@ -33,6 +33,10 @@ type Result struct {
 	Missed []string
 	// PassedOver describes the devices that answered from another history, where they may hold commits that this one lacks.
 	PassedOver []string
+	// FromBackup says that no replica held more than the backup.
+	FromBackup bool
+	// Removed describes the devices that a recovery with a backup has removed on another device's word.
+	Removed []string
 }
 
 // Survivor is an admin's device, or one with an admin's recovery key, that has found no majority. Nothing else may change its replica while it recovers.
@@ -42,6 +46,8 @@ type Survivor struct {
 	// RecoveryKey is nil unless the recovery is to rest on that.
 	RecoveryKey ed25519.PrivateKey
 	Replica     *replica.Replica
+	// Backup is nil unless the admin has brought one.
+	Backup *Backup
 	// Lost are the devices that the admin says are gone for good.
 	Lost []ids.Device
 	// Forfeit are those of them that were named one by one, so that an untrusted copy on them is passed over even if they answer.
@@ -63,6 +69,8 @@ type Survivor struct {
 	Enter func(m arbiter.Move, before *replica.State) error
 
 	began time.Time
+	// errand names the circle in which the backup's devices are sought.
+	errand ids.Strand
 	// first are the voters that the device believed in when it began.
 	first *wire.Council
 	// givenUp are the lost devices that answer, but have failed to give what they hold.
@@ -72,16 +80,11 @@ type Survivor struct {
 // ErrNotAdmin refuses a recovery, or the uncommitted entries that one asks for.
 var ErrNotAdmin = failure.New(failure.Forbidden, "only an admin can recover a strand, on their own device or with a recovery key that is still valid")
 
-// checkStillAdmin looks beyond what has been applied: a removal that is only stored may have been acknowledged.
-func checkStillAdmin(draft *replica.Draft, d, authority ids.Device) error {
-	r, err := draft.Roster()
-	if err != nil {
-		return err
+func (s Survivor) mayRecover(r *roster.Roster) bool {
+	if s.Backup != nil {
+		return r.MayRenew(s.Self, s.authority(), s.Backup.Member)
 	}
-	if _, _, err := r.Authority(d); err != nil || !MayRecover(r, authority) {
-		return ErrNotAdmin
-	}
-	return nil
+	return r.Admits(s.Self) && r.MayRecover(s.authority())
 }
 
 // authority returns the device or recovery key that the recovery rests on.
@@ -97,15 +100,21 @@ func (s Survivor) warrant() *wire.Signature {
 // Recover continues the strand from the most advanced replica within reach, with this device as its only voter.
 // Commits that no such replica holds are lost.
 func (s Survivor) Recover(ctx context.Context) (Result, error) {
-	if s.Replica.State().Roster == nil {
+	if s.first = s.Voters.Voters(); s.Backup != nil {
+		s.errand, s.Backup.reports = ids.NewStrand(), map[ids.Device]roster.Removals{s.Self: s.Backup.Known}
+		defer s.Network.DropCircle(s.errand)
+		if err := s.turnToBackup(ctx); err != nil {
+			return Result{}, err
+		}
+	} else if s.state().Roster == nil {
 		if err := s.copyFirst(ctx); err != nil {
 			return Result{}, err
 		}
 	}
-	if err := s.checkLevel(s.Replica.State().Roster); err != nil {
+	if err := s.checkLevel(s.state().Roster); err != nil {
 		return Result{}, err
 	}
-	s.began, s.first = time.Now(), s.Voters.Voters()
+	s.began, s.first = time.Now(), slices.MaxFunc([]*wire.Council{s.first, s.Voters.Voters()}, council.Compare)
 	var result Result
 	if err := s.checkAuthority(ctx); err != nil {
 		return Result{}, err
@@ -175,7 +184,10 @@ func (s Survivor) copyFirst(ctx context.Context) error {
 
 // checkAuthority comes before any move to another history. For a key or an appointment that the replica doesn't know, it first catches up on its own.
 func (s Survivor) checkAuthority(ctx context.Context) error {
-	mayRecover := func() bool { return MayRecover(s.Replica.State().Roster, s.authority()) }
+	mayRecover := func() bool {
+		r := s.state().Roster
+		return MayRecover(r, s.authority()) || s.Backup != nil && s.mayRecover(r)
+	}
 	if mayRecover() {
 		return nil
 	}
@@ -204,15 +216,11 @@ func (s Survivor) attempt(ctx context.Context, result *Result) (news []progress,
 			return nil, err
 		}
 	}
-	// If the history that the replica was to make way for is gone too, the replica is the best that is left.
-	if s.Replica.State().Diverged {
-		if err := s.Abandon(ctx); err != nil {
-			return nil, err
-		}
-	}
-	draft, err := s.Replica.Draft()
+	draft, parts, err := s.draft(ctx)
 	if err != nil {
 		return nil, err
+	} else if draft == nil {
+		return s.attempt(ctx, result)
 	}
 	defer draft.Release()
 	if err := s.adoptStored(ctx, draft, answers); err != nil {
@@ -229,10 +237,12 @@ func (s Survivor) attempt(ctx context.Context, result *Result) (news []progress,
 	if news, err = s.lookAgain(ctx, draft, answers, shown, result); err != nil || len(news) > 0 {
 		return news, err
 	}
-	if err := s.startHistory(ctx, draft); err != nil {
+	s.askRemovals(ctx)
+	if err := s.startHistory(ctx, draft, parts, result); err != nil {
 		return nil, err
 	}
 	result.Adopted, result.Position = draft.Position, s.Replica.State().Position
+	result.FromBackup = s.Backup != nil && draft.Position == s.Backup.State.Position
 	return nil, nil
 }
 
@@ -244,25 +254,48 @@ func (s Survivor) checkLevel(r *roster.Roster) error {
 	return failure.New(failure.UpgradeRequired, "the strand was not recovered, since it has level %d and this program %d: upgrade this device", r.Level, s.Level)
 }
 
-func (s Survivor) startHistory(ctx context.Context, head *replica.Draft) error {
+// startHistory first saves the replica if that parts from the draft.
+func (s Survivor) startHistory(ctx context.Context, head *replica.Draft, parts bool, result *Result) error {
 	r, err := head.Roster()
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(checkStillAdmin(head, s.Self, s.authority()), s.checkLevel(r)); err != nil {
+	if !s.mayRecover(r) { // a removal that is only stored may have been acknowledged
+		return ErrNotAdmin
+	}
+	if err := s.checkLevel(r); err != nil {
 		return err
 	}
 	tenure, err := sequencer.State{Pages: head, Position: head.Position}.Tenure(s.Replica.Pool)
 	if err != nil {
 		return err
 	}
-	seat, before, known, councils := ids.Nonce(), s.Replica.State(), s.Voters.Voters(), head.Config.GetCouncils()
+	seat, known, councils := ids.Nonce(), s.Voters.Voters(), head.Config.GetCouncils()
 	from := council.Point{Index: head.Index, Term: head.Term, Position: head.Position, Tenure: tenure}
 	newest := slices.MaxFunc([]*wire.Council{known, s.first}, council.Compare) // the survey may have led back to an earlier history
 	next := council.NewRecovery(s.Key, s.Strand, councils[len(councils)-1], newest, from, s.Now())
 	if s.RecoveryKey != nil {
 		council.Authorize(s.RecoveryKey, s.Strand, next)
 	}
+	renew := func(sys programs.System) error { return roster.Recover(sys, s.Self, s.authority(), seat) }
+	if s.Backup != nil {
+		var n roster.Renewal
+		if n, result.Removed, err = s.renewal(r); err != nil {
+			return err
+		}
+		n.Position, n.Applied = next.GetOrigin(), head.Index
+		renew = func(sys programs.System) error { return n.Recover(sys, seat) }
+	}
+	if parts {
+		if err := head.Try(renew); err != nil { // which may yet refuse
+			return err
+		}
+		s.Replica.Diverge(errors.New("the strand goes on from a backup"))
+		if err := s.Abandon(ctx); err != nil {
+			return err
+		}
+	}
+	before := s.Replica.State()
 	// The seat is noted first and taken on entering, so after a crash or an error the recovery has either changed nothing or is whole.
 	if err := s.Remember(func(m *wire.Membership) { m.RecoverySeat, m.RecoveryDisk = seat, s.Disk }); err != nil {
 		return err
@@ -270,7 +303,7 @@ func (s Survivor) startHistory(ctx context.Context, head *replica.Draft) error {
 	first := replica.Beginning{
 		From: head, Councils: append(slices.Clone(councils), next), Seat: seat,
 		Change: func(sys programs.System) error {
-			return errors.Join(roster.Recover(sys, s.Self, s.authority(), seat), sequencer.SignRecovery(sys, from.Position))
+			return cmp.Or(renew(sys), sequencer.SignRecovery(sys, from.Position))
 		},
 	}
 	if err := first.Install(ctx, s.Replica.Pool, s.Replica.Pages()); err != nil {

@@ -53,6 +53,8 @@ type progress struct {
 	silent bool
 	// busy says that it is running all the same, and is overloaded or mending its pages.
 	busy bool
+	// refused says that it has a replica, which doesn't know the asker.
+	refused bool
 	// aside is set if the device has answered from a history that is neither this one nor a later one. The index is then 0.
 	aside *aside
 }
@@ -86,7 +88,7 @@ func progressOf(state *replica.State, asker uint64) *wire.Reply {
 // voters lists the other voters, by the newest council that the device has heard of or copied.
 func (s Survivor) voters() []ids.Device {
 	newest := s.Voters.Voters()
-	if copied := s.Replica.State().Council(); council.History(copied) == council.History(newest) && council.Compare(copied, newest) > 0 {
+	if copied := s.state().Council(); council.History(copied) == council.History(newest) && council.Compare(copied, newest) > 0 {
 		newest = copied
 	}
 	return slices.DeleteFunc(council.Devices(newest), func(d ids.Device) bool { return d == s.Self })
@@ -95,7 +97,7 @@ func (s Survivor) voters() []ids.Device {
 // holders lists the other devices that are known to have a replica, the given voters first.
 func (s Survivor) holders(voters []ids.Device) []ids.Device {
 	list := slices.Clone(voters)
-	for _, d := range s.Replica.State().Roster.Active(func(d roster.Device) bool { return d.ID != s.Self && !slices.Contains(voters, d.ID) }) {
+	for _, d := range s.state().Roster.Active(func(d roster.Device) bool { return d.ID != s.Self && !slices.Contains(voters, d.ID) }) {
 		list = append(list, d.ID)
 	}
 	return list
@@ -104,6 +106,7 @@ func (s Survivor) holders(voters []ids.Device) []ids.Device {
 // survey lists the holders that have something to offer, the furthest first, and of equals the voters. A voter may hold
 // commits that nobody else does, so the survey fails if one stays silent, unless its relays or the admin say that it is gone.
 func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, error) {
+	s.askRemovals(ctx) // which bear on whose copy is trusted
 	devices := s.holders(voters)
 	answers := make([]progress, len(devices))
 	var asking, lingering task.Group
@@ -134,6 +137,12 @@ func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, 
 		return nil, failure.New(failure.NoQuorum, "the strand was not recovered, since a device that may still be running has not answered, or is damaged, and may hold "+
 			"commits that nobody else does: %s. Try again, or if it is gone for good, say that it is lost (%s)", names, flags)
 	}
+	// A backup may be so old that those with later copies know neither this device nor its key.
+	if unaware := slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return !a.refused || slices.Contains(s.Lost, a.device) }); s.Backup != nil && len(unaware) > 0 {
+		names, flags := s.name(unaware)
+		return nil, failure.New(failure.Forbidden, "the strand was not recovered, since some devices may hold more than the backup, and don't take this one for an admin's: %s. "+
+			"It or its recovery key may have been removed, or their copies or releases may be too old. Recover on one of them, or to go on without what they hold, add %s", names, flags)
+	}
 	slices.SortStableFunc(answers, func(a, b progress) int {
 		return cmp.Or(council.Compare(b.voters(), a.voters()), cmp.Compare(b.index, a.index))
 	})
@@ -160,7 +169,7 @@ func (s Survivor) refresh(ctx context.Context, answers []progress) {
 // askStranger asks the device that last showed a recovery, unless it is among the known. A later history may be held only by such devices.
 func (s Survivor) askStranger(ctx context.Context, known []ids.Device) progress {
 	claimant := s.Claimant()
-	if claimant.IsZero() || slices.Contains(known, claimant) || s.Replica.State().Removed(claimant) {
+	if claimant.IsZero() || slices.Contains(known, claimant) || s.state().Removed(claimant) {
 		return progress{}
 	}
 	return s.askProgress(ctx, claimant)
@@ -181,7 +190,7 @@ func (s Survivor) awaitProgress(ctx context.Context, d ids.Device) progress {
 			mayHaveBeenThere = time.Now()
 		} else if time.Since(mayHaveBeenThere) >= absenceTime {
 			// A program from before there were levels may be running, and unable to connect to a relay that has been upgraded.
-			answer.silent = answer.silent && s.Replica.State().Roster.Level == 0
+			answer.silent = answer.silent && s.state().Roster.Level == 0
 			return answer
 		}
 		if !answer.silent || !absent && time.Since(began) >= surveyTime || !task.Sleep(ctx, timing.FirstRetry) {
@@ -231,26 +240,31 @@ func (s Survivor) name(answers []progress) (names, flags string) {
 	for _, a := range answers {
 		devices = append(devices, a.device)
 	}
-	return Name(s.Replica.State().Roster, devices)
+	return Name(s.state().Roster, devices)
 }
 
 // askProgress gives the index 0 for a device that has nothing to offer, or is silent.
 func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
 	if slices.Contains(s.givenUp, d) {
 		return progress{device: d, silent: true}
+	} else if s.Backup != nil && s.Backup.dismisses(s.state().Roster.Devices[d]) {
+		return progress{device: d}
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
-	call := &wire.Call{Request: &wire.Call_Progress{Progress: true}, History: council.History(s.Voters.Voters())}
+	call := &wire.Call{Request: &wire.Call_Progress{Progress: true}, History: council.History(s.Voters.Voters()), Warrant: s.warrant()}
 	reply, err := s.Call(ctx, d, link.Urgent, call)
 	if err != nil {
 		// One that is too busy to answer, or is about to restart, has refused nothing.
 		refused := errors.Is(err, failure.CatchingUp) || errors.Is(err, failure.Forbidden) || errors.Is(err, failure.Removed)
-		answer := progress{device: d, silent: !refused, busy: errors.Is(err, failure.Overloaded)}
-		if refused && call.GetHistory() != 0 && !errors.Is(err, failure.CatchingUp) { // its history may be one that lacks this device
+		answer := progress{device: d, silent: !refused, busy: errors.Is(err, failure.Overloaded), refused: refused && !errors.Is(err, failure.CatchingUp)}
+		if answer.refused && call.GetHistory() != 0 { // its history may be one that lacks this device
 			answer.aside = new(aside)
 		}
 		return answer
+	}
+	if s.Backup.overrules(reply.GetHistory()) {
+		return progress{device: d, aside: &aside{history: reply.GetHistory(), point: council.Point{Index: reply.GetIndex(), Term: reply.GetTerm()}}}
 	}
 	if reply.GetHistory() == call.GetHistory() {
 		if slices.Contains(s.Forfeit, d) && !s.isTrusted(progress{device: d}) {
@@ -258,7 +272,7 @@ func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
 		}
 		return progress{device: d, index: reply.GetIndex()}
 	}
-	state := s.Replica.State()
+	state := s.state()
 	if state.Roster == nil { // nothing shows who may have recovered it
 		return progress{device: d}
 	}
@@ -295,7 +309,7 @@ func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvou
 		if answers, err = s.survey(ctx, voters); err != nil {
 			return nil, "", err
 		}
-		state := s.Replica.State()
+		state := s.state()
 		donors, moving := answers, len(answers) > 0 && answers[0].move != nil
 		if moving {
 			if err := s.checkDead(ctx, *answers[0].move); err != nil {
@@ -336,7 +350,7 @@ func (s Survivor) stayedWithMore(answers []progress) []progress {
 // noteDonor saves the name of a donor's member, if that is another member and the donor doesn't store the strand.
 // Its copy stays if the recovery fails, so the next one must name it too.
 func (s Survivor) noteDonor(donor ids.Device) error {
-	r := s.Replica.State().Roster
+	r := s.state().Roster
 	d := r.Devices[donor]
 	if d.Storage || slices.Contains(s.voters(), donor) || d.Member == r.Devices[s.Self].Member {
 		return nil
@@ -346,7 +360,7 @@ func (s Survivor) noteDonor(donor ids.Device) error {
 
 // lacks reports whether a device on this history has applied more than the replica can show.
 func (s Survivor) lacks(a progress) bool {
-	state := s.Replica.State()
+	state := s.state()
 	return !state.Usable() || state.History() != council.History(s.Voters.Voters()) || a.index > state.Index
 }
 
@@ -393,6 +407,11 @@ func (s Survivor) checkDead(ctx context.Context, m arbiter.Move) error {
 func (s Survivor) adoptStored(ctx context.Context, draft *replica.Draft, answers []progress) error {
 	own := s.Replica.Log().State()
 	best, end := []ids.Device{s.Self}, &wire.Reply{Index: own.GetLastIndex(), Term: own.GetLastTerm()}
+	if state := s.Replica.State(); draft.Index != state.Index || draft.Checksum != state.Checksum { // a backup's, which the log may not continue
+		if end, _ = serveLogEnd(s.Replica, s.endOf(draft)); end.GetIndex() == 0 || state.Diverged {
+			best, end = []ids.Device{{}}, &wire.Reply{Index: draft.Index, Term: draft.Term}
+		}
+	}
 	for _, a := range answers {
 		if !slices.ContainsFunc(draft.Config.GetSeats(), func(seat *wire.Seat) bool { return bytes.Equal(seat.GetDevice(), a.device[:]) }) {
 			continue
@@ -449,6 +468,7 @@ func (s Survivor) endOf(d *replica.Draft) *wire.LogAfter {
 func (s Survivor) askHolder(ctx context.Context, d ids.Device, patience time.Duration, call *wire.Call) (*wire.Reply, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, failure.New(failure.NoQuorum, "a storage device stopped answering during the recovery; try again"))
 	defer cancel()
+	call.Warrant = s.warrant()
 	return s.Call(ctx, d, link.Urgent, call)
 }
 
@@ -497,8 +517,11 @@ func serveLogEntries(strand ids.Strand, r *replica.Replica, to ids.Device, after
 	if err := draft.AddStored(); err != nil {
 		return nil, err
 	}
-	if err := checkStillAdmin(draft, to, council.Behind(strand, to, after.GetWarrant())); err != nil {
+	members, err := draft.Roster()
+	if err != nil {
 		return nil, err
+	} else if members.HasRemoved(to) || !members.MayRecover(council.Behind(strand, to, after.GetWarrant())) { // a removal that is only stored may have been acknowledged
+		return nil, ErrNotAdmin
 	}
 	reply := new(wire.Reply)
 	for _, e := range entries {

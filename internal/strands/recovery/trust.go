@@ -12,7 +12,10 @@ import (
 
 // isTrusted reports whether a device's copy may be adopted. The strand trusts its storage and its admins anyway.
 func (s Survivor) isTrusted(p progress) bool {
-	r := s.Replica.State().Roster
+	r := s.state().Roster
+	if _, isRemoved := s.witnessAgainst(r, p.device); isRemoved {
+		return s.Trusts(p.device)
+	}
 	if s.Trusts(p.device) || slices.Contains(s.voters(), p.device) || p.move != nil && !p.unproven && council.Has(p.move.To, p.device) {
 		return true
 	}

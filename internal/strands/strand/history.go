@@ -156,7 +156,10 @@ func (h *histories) enter(m arbiter.Move, state *replica.State) error {
 		m.Record(to, recovery.StateOf(state), h.Device.Self, h.Device.Now())
 		if installed.Seat(to.GetRecoverySeat()) != nil {
 			to.TakeSeat(to.GetRecoverySeat(), to.GetRecoveryDisk())
-			to.VerifiedDisk = to.GetRecoveryDisk()
+			to.VerifiedDisk, to.NoCopy = to.GetRecoveryDisk(), false
+			if me := installed.Roster.Devices[h.Device.Self]; me.Since == m.To.GetOrigin() { // the recovery has admitted it
+				to.JoinedAt, to.Member, to.JoinedElsewhere, to.Link, to.Replacing = me.Since, me.Member, false, "", ""
+			}
 		}
 		to.RecoverySeat, to.RecoveryDisk = 0, 0
 	}); err != nil {

@@ -46,6 +46,9 @@ func (a *Admission) Redeem(ctx context.Context, l invite.Link, memberName string
 	return a.joiner.Redeem(ctx, l, memberName, noCopy)
 }
 
+// HoldLink is [join.Joiner.Hold].
+func (a *Admission) HoldLink() (release func()) { return a.joiner.Hold() }
+
 // Revisit takes a link to a strand that the device already holds, as a hint of where the strand now is and, if byUser, as
 // consent to the history that the link comes from. It then asks a quorum whether the device is still a member.
 // If it is, the link stays unused. If it has been removed, Revisit redeems the link.

@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/courier"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/roles/follow"
 	"github.com/strandline/strandline/internal/strands/arbiter"
@@ -29,6 +30,7 @@ type RecoverOptions struct {
 	Key           ed25519.PrivateKey
 	Lost, Forfeit []ids.Device
 	Trusts        func(ids.Device) bool
+	Backup        *recovery.Backup
 }
 
 // Recover is [Strand.RecoverWith] for an admin who trusts every member, as in a simulation.
@@ -86,7 +88,10 @@ func (h *histories) recover(ctx context.Context, o RecoverOptions) (Recovery, er
 	}
 	defer done()
 	history := h.History()
-	if err := h.checkRecoverable(ctx, o.Key, o.Lost); err != nil {
+	if o.Backup != nil {
+		h.brief(o.Backup)
+	}
+	if err := h.checkRecoverable(ctx, o); err != nil {
 		return Recovery{}, err
 	}
 	release, err := h.roles.seize(ctx)
@@ -98,9 +103,24 @@ func (h *histories) recover(ctx context.Context, o RecoverOptions) (Recovery, er
 		return Recovery{}, failure.New(failure.Invalid, "this device has made or followed a recovery meanwhile; see whether the strand still needs one")
 	}
 	h.roles.drop()
+	var warrant *wire.Signature
+	if o.Key != nil {
+		warrant = council.Warrant(o.Key, h.ID, h.Device.Self)
+	}
+	copyFrom := func(ctx context.Context, from ids.Device, index uint64) error {
+		return h.copyFrom(ctx, from, index, warrant)
+	}
+	known := h.KnownState()
+	enter := func(m arbiter.Move, before *replica.State) error {
+		if before.Roster == nil {
+			before = known
+		}
+		return h.enter(m, before)
+	}
 	result, err := recovery.Survivor{
 		Arbiter: h.arbiter, Key: h.Device.Key, RecoveryKey: o.Key, Replica: h.Replica, Disk: h.Device.Witness.Disk(),
-		Level: h.Device.Level, Lost: o.Lost, Forfeit: o.Forfeit, Trusts: o.Trusts, CheckNeed: h.checkNeed, Copy: h.copyFrom, Abandon: h.leave, Leave: h.moveExclusively, Enter: h.enter,
+		Level: h.Device.Level, Lost: o.Lost, Forfeit: o.Forfeit, Trusts: o.Trusts, CheckNeed: h.checkNeed, Copy: copyFrom, Abandon: h.leave, Leave: h.moveExclusively, Enter: enter,
+		Backup: o.Backup,
 	}.Recover(ctx)
 	if err == nil {
 		h.roles.change()
@@ -113,11 +133,11 @@ func (h *histories) recover(ctx context.Context, o RecoverOptions) (Recovery, er
 	return result, err
 }
 
-func (h *histories) checkRecoverable(ctx context.Context, key ed25519.PrivateKey, lost []ids.Device) error {
+func (h *histories) checkRecoverable(ctx context.Context, o RecoverOptions) error {
 	r := h.Replica.State().Roster
-	if h.KeepsNoCopy() {
-		return failure.New(failure.Invalid, "this device keeps no copy of the strand; recover it on one that does")
-	} else if r == nil && !h.Joined() {
+	if o.Backup == nil && h.KeepsNoCopy() {
+		return failure.New(failure.Invalid, "this device keeps no copy of the strand; recover it on one that does, or from a backup (--from FILE)")
+	} else if o.Backup == nil && r == nil && !h.Joined() {
 		return replica.ErrCopying
 	}
 	if h.Removed() {
@@ -125,11 +145,20 @@ func (h *histories) checkRecoverable(ctx context.Context, key ed25519.PrivateKey
 	}
 	refusal := error(failure.New(failure.Invalid, "%s", h.arbiter.Advice()))
 	if !h.Membership().Halted() {
-		refusal = h.checkNeed(ctx, lost)
+		refusal = h.checkNeed(ctx, o.Lost)
+	}
+	if refusal != nil && o.Backup != nil && !h.Joined() && errors.Is(refusal, failure.Forbidden) {
+		return failure.New(failure.Invalid, "the strand's storage is running, so it needs no recovery: join it with its address and the recovery key")
+	}
+	// An only voter that has gone on without a backup's commits can turn to those by itself, as nobody else acknowledges any.
+	if voters := council.Devices(h.Courier.Voters()); o.Backup != nil && errors.Is(refusal, failure.Invalid) && !h.Membership().Halted() &&
+		slices.Equal(voters, []ids.Device{h.Device.Self}) && r != nil && (o.Key != nil || r.MayRecover(h.Device.Self)) {
+		o.Backup.Serving = true
+		return nil
 	}
 	// A key or an appointment may be newer than the replica, and an emptied disk has none. So a recovery that is needed
 	// checks on the best copy in reach.
-	if r = h.Replica.State().Roster; refusal != nil && key == nil && r != nil && !recovery.MayRecover(r, h.Device.Self) {
+	if r = h.Replica.State().Roster; refusal != nil && o.Key == nil && r != nil && !recovery.MayRecover(r, h.Device.Self) {
 		return recovery.ErrNotAdmin
 	}
 	return refusal
@@ -190,7 +219,10 @@ func (h *histories) checkMajorityGone(since time.Time, lost []ids.Device) error 
 }
 
 // copyFrom takes the pages of a device that needn't be a voter. The caller holds the role lock.
-func (h *histories) copyFrom(ctx context.Context, from ids.Device, index uint64) error {
+func (h *histories) copyFrom(ctx context.Context, from ids.Device, index uint64, warrant *wire.Signature) error {
+	if err := h.Remember(func(m *wire.Membership) { m.NoCopy = false }); err != nil { // what is copied stays
+		return err
+	}
 	if state := h.Replica.State(); state.Mendable() && state.History() == h.History() && index < state.Index {
 		if h.mend(ctx, from) {
 			return nil
@@ -200,14 +232,14 @@ func (h *histories) copyFrom(ctx context.Context, from ids.Device, index uint64)
 			h.Replica.Diverge(errRecoveredWithout)
 		}
 	}
-	err := h.tryCopy(ctx, from, index)
+	err := h.tryCopy(ctx, from, index, warrant)
 	if errors.Is(err, follow.ErrOvertaken) {
-		return h.tryCopy(ctx, from, index) // which first saves the replica, and finds the pages still staged
+		return h.tryCopy(ctx, from, index, warrant) // which first saves the replica, and finds the pages still staged
 	}
 	return err
 }
 
-func (h *histories) tryCopy(ctx context.Context, from ids.Device, index uint64) error {
+func (h *histories) tryCopy(ctx context.Context, from ids.Device, index uint64, warrant *wire.Signature) error {
 	if err := h.leave(ctx); err != nil {
 		return err
 	}
@@ -215,7 +247,7 @@ func (h *histories) tryCopy(ctx context.Context, from ids.Device, index uint64) 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go task.Report(h.Panicked, func() { cancel(h.awaitStall(ctx, from)) })
-	if err := h.copier.From(ctx, from, index); err != nil {
+	if err := h.copier.From(ctx, from, index, warrant); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	return nil

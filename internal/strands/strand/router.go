@@ -38,6 +38,8 @@ type Router struct {
 	herald    *herald
 	histories *histories
 
+	surveyor surveyor
+
 	doubting, stillDoubting, rechecking atomic.Bool
 }
 
@@ -144,10 +146,15 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 		}
 		return r.queries.Step(ctx, from, step, promise)
 	}
-	if err := r.CheckMember(from); err != nil && call.GetProgress() {
+	if call.GetRemovals() {
+		return r.serveRemovals(from, call)
+	}
+	if err := r.CheckSurveyor(from, call.GetWarrant()); err != nil && call.GetProgress() {
 		return nil, cmp.Or(r.histories.mendFor(from), err)
 	} else if err != nil {
 		return nil, err
+	} else if !r.Replica.State().Admits(from) {
+		r.surveyor.welcome(r.Device.Network, from)
 	}
 	if call.GetProgress() || call.GetLogEnd() != nil || call.GetLogEntries() != nil {
 		r.feed.Need(0) // a recovery must see any commits that the feed is holding back, when it asks again

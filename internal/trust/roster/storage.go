@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster/rosterpb"
 )
@@ -166,6 +167,18 @@ func (r *Roster) MayRecoverFrom(authority ids.Device, index uint64) bool {
 	}
 	secret := invite.SecretOf(authority[:])
 	return slices.ContainsFunc(r.RecoveryKeys(), func(v Invitation) bool { return v.Secret == secret && r.promoted[v.Issuer] < index })
+}
+
+// CheckSurveyor fails unless a device is a member, or has never been one and has the warrant of a recovery key that would work. r may be nil.
+func (r *Roster) CheckSurveyor(strand ids.Strand, d ids.Device, warrant *wire.Signature) error {
+	if r == nil {
+		return failure.New(failure.CatchingUp, "this device has yet to learn the strand's members")
+	}
+	_, _, err := r.Authority(d)
+	if err != nil && !r.HasRemoved(d) && r.MayRecover(council.Behind(strand, d, warrant)) {
+		return nil
+	}
+	return err
 }
 
 // Recover leaves survivor as the only storage device, if [Roster.MayRecover] accepts the authority.

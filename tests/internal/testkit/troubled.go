@@ -169,9 +169,13 @@ func (d *Troubled) Calls() (first, last map[string]func(context.Context) error) 
 		"Node.Unbar":            func(c) error { return d.Node.Unbar(host.Device()) },
 		"Node.RenewHostAddress": func(c) error { return errOf(d.Node.RenewHostAddress()) },
 
-		"AddHost":           func(ctx c) error { return d.AddHost(ctx, host.HostAddress()) },
-		"AddRelay":          func(ctx c) error { return errOf(d.AddRelay(ctx, newRelay)) },
-		"Await":             func(ctx c) error { return errOf(d.Await(ctx, "1-1-unrecorded")) },
+		"AddHost":  func(ctx c) error { return d.AddHost(ctx, host.HostAddress()) },
+		"AddRelay": func(ctx c) error { return errOf(d.AddRelay(ctx, newRelay)) },
+		"Await":    func(ctx c) error { return errOf(d.Await(ctx, "1-1-unrecorded")) },
+		"Backup":   func(ctx c) error { return errOf(d.Backup(ctx, backup+"3")) },
+		"Node.RecoverFrom": func(ctx c) error {
+			return errOf(d.Node.RecoverFrom(ctx, "market", backup, strandline.RecoverFromOptions{}))
+		},
 		"Batch":             func(ctx c) error { return errOf(d.Batch(ctx, Statements(pay))) },
 		"Cancel":            func(ctx c) error { return d.Cancel(ctx, settled) },
 		"DB":                func(ctx c) error { return errOf(d.DB().ExecContext(ctx, pay)) },

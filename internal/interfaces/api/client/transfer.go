@@ -7,10 +7,12 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
+	"github.com/strandline/strandline/internal/replication/backup"
 	"github.com/strandline/strandline/internal/sql/engine"
 )
 
@@ -68,6 +70,32 @@ func (s *Strand) export(ctx context.Context, path, query string, at *strandline.
 		return stamp, err
 	}
 	return stamp, engine.ExportStream(ctx, response.Body, response.ContentLength, mark, path)
+}
+
+// Backup saves the whole strand in a file, in place of any backup at path.
+func (s *Strand) Backup(ctx context.Context, path string, level Level) (stamp strandline.Stamp, err error) {
+	response, err := s.client.exchange(ctx, streaming, http.MethodGet, s.path+"/backup?read="+url.QueryEscape(string(level)), "*/*", nil)
+	if err != nil {
+		return stamp, err
+	}
+	defer response.Body.Close()
+	if err := json.Unmarshal([]byte(response.Header.Get(jsonapi.StampHeader)), &stamp); err != nil {
+		return stamp, err
+	}
+	return stamp, backup.Save(ctx, path, func(file io.Writer) error { return backup.Copy(ctx, file, response.Body) })
+}
+
+// RecoverFrom recovers the strand with a backup. The device needn't have joined it.
+func (s *Strand) RecoverFrom(ctx context.Context, path string, o strandline.RecoverFromOptions) (strandline.Recovery, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return strandline.Recovery{}, failure.New(failure.Invalid, "%v", err)
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err == nil && info.IsDir() {
+		return strandline.Recovery{}, failure.New(failure.Invalid, "%s is a folder, and not a file from `strandline backup`", path)
+	}
+	return upload[strandline.Recovery](ctx, s.client, s.path+"/recover", jsonapi.Recover{From: path, RecoverFromOptions: o}, file)
 }
 
 func upload[T any](ctx context.Context, c *Client, path string, request any, file io.Reader) (reply T, err error) {

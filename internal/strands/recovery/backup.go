@@ -1,0 +1,215 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/commit/sequencer"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/backup"
+	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// A backup is one more replica within reach. While it is the furthest, the survey goes by its roster and its index.
+// Its pages are installed only with the new history's first state, so a recovery that stops leaves none of them behind.
+
+// Backup is a file to recover from, with the admin's word on it.
+type Backup struct {
+	*backup.File
+	// Remove are those of its members and devices that are not to come back.
+	Remove []roster.Target
+	// Overrule has it adopted though the strand has gone on without its last commits, and has made others.
+	Overrule bool
+
+	// Member is the one that the device acts for, unless it has never joined. Known is what it knows of removals.
+	Member string
+	Known  roster.Removals
+	// Serving says that the device is the only voter, and is working.
+	Serving bool
+
+	// overruled is the first council of the history that the file has been preferred to, or nil.
+	overruled *wire.Council
+	// reports has what each device in reach says of removals.
+	reports map[ids.Device]roster.Removals
+}
+
+func historyOf(c *wire.Council) *wire.Council { return council.Renumbered(c, 0) }
+
+// state is that of the replica, or of the backup while that is further.
+func (s Survivor) state() *replica.State {
+	own := s.Replica.State()
+	if b := s.Backup; b != nil && (own.Roster == nil || b.overrules(own.History()) ||
+		cmp.Or(council.Compare(historyOf(b.State.Council()), historyOf(own.Council())), cmp.Compare(b.State.Index, own.Index)) > 0) {
+		return b.State
+	}
+	return own
+}
+
+func (b *Backup) overrules(history uint64) bool {
+	return b != nil && b.overruled != nil && council.History(b.overruled) == history
+}
+
+// turnToBackup has the device know the file's voters, if they are newer than its own. The admin's passing it is consent to its history.
+func (s Survivor) turnToBackup(ctx context.Context) error {
+	if s.Backup.Serving { // which must not stop for nothing
+		if useful, _, err := s.prefersBackup(ctx); err != nil || !useful {
+			return cmp.Or[error](err, failure.New(failure.Invalid, "the strand is working, and holds all that the backup does, so it needs no recovery. To go back, restore an export"))
+		}
+	}
+	councils := s.Backup.State.Config.GetCouncils()
+	if move, ok := s.MoveAlong(councils, func(ids.Device) bool { return true }); ok && council.Compare(move.To, move.From) > 0 {
+		move.Relays = s.Backup.State.Roster.Relays
+		if err := s.Leave(move); err != nil {
+			return err
+		}
+		s.seek()
+		return s.CheckNeed(ctx, s.Lost)
+	}
+	return nil
+}
+
+// seek has the network look for the backup's devices, of which this one may know none, until [Survivor.Recover] returns.
+func (s Survivor) seek() {
+	r := s.state().Roster
+	s.Network.SetCircle(s.errand, link.Circle{Relays: slices.Concat(r.Relays, s.Membership().GetRelays()), Peers: s.holders(s.voters()), Stores: s.voters()})
+}
+
+// prefersBackup compares the file with the replica. parts says that it is to be adopted, though the replica holds commits that it lacks.
+func (s Survivor) prefersBackup(ctx context.Context) (prefers, parts bool, _ error) {
+	b, own := s.Backup, s.Replica.State()
+	if own.Roster == nil || own.Damaged {
+		return true, own.Roster != nil, nil
+	}
+	head, err := s.Replica.Draft()
+	if err != nil {
+		return false, false, err
+	}
+	defer head.Release()
+	holdsAll := func(later pages.Source, at uint64, earlier pages.Source, from uint64) (bool, error) {
+		return sequencer.Descends(ctx, s.Replica.Pool, sequencer.State{Pages: earlier, Position: from},
+			sequencer.State{Pages: later, Position: at, Recovered: true})
+	}
+	holdsReplica, first := holdsAll(b, b.State.Position, head, head.Position)
+	holdsBackup, second := holdsAll(head, head.Position, b, b.State.Position)
+	isAhead := s.state() == b.State
+	switch err := cmp.Or(first, second); {
+	case err != nil:
+		return false, false, err
+	case holdsBackup:
+		return holdsReplica && isAhead, false, nil
+	case holdsReplica:
+		return true, false, nil
+	}
+	isLater := council.Compare(historyOf(b.State.Council()), historyOf(own.Council())) > 0 && !b.Serving
+	recovery := council.SinceRecovery(own.Config.GetCouncils())
+	isUnused := len(recovery) > 0 && own.Position == recovery[0].GetOrigin() &&
+		council.IsChildOf(recovery[0], b.State.History()) && recovery[0].GetAdopted() <= b.State.Index
+	if b.Overrule || isLater || isUnused || own.Diverged {
+		return true, true, nil
+	}
+	return false, false, failure.New(failure.Invalid, "the strand was not recovered, since it has gone on without the backup's last commits, and has made others, up to position %d. "+
+		"To go on from the backup, add --overrule: those others are then saved to a file, and queued writes among them are sent again. To keep them, do without the backup", own.Position)
+}
+
+// draft starts from the replica or the backup, whichever holds more. It returns nil if the survey must be made again, since
+// the backup has been preferred to a later history. parts says that the replica must be saved before the draft replaces it.
+func (s Survivor) draft(ctx context.Context) (_ *replica.Draft, parts bool, err error) {
+	prefers := false
+	if s.Backup != nil {
+		if prefers, parts, err = s.prefersBackup(ctx); err != nil {
+			return nil, false, err
+		}
+	}
+	if !prefers {
+		// If the history that the replica was to make way for is gone too, the replica is the best that is left.
+		if s.Replica.State().Diverged {
+			if err := s.Abandon(ctx); err != nil {
+				return nil, false, err
+			}
+		}
+		draft, err := s.Replica.Draft()
+		return draft, false, err
+	}
+	if own := s.Replica.State(); s.state() == own && own.History() != s.Backup.State.History() {
+		s.Backup.overruled = own.Council()
+		return nil, false, nil
+	}
+	return s.Replica.DraftOn(s.Backup, s.Backup.State), parts || s.Replica.State().Diverged, nil
+}
+
+// askRemovals adds what every device in reach knows of removals to what was heard before.
+func (s Survivor) askRemovals(ctx context.Context) {
+	if s.Backup == nil {
+		return
+	}
+	s.seek()
+	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
+	defer cancel()
+	var mu sync.Mutex
+	var asking task.Group
+	for _, d := range s.holders(nil) {
+		asking.Go(func() {
+			reply, err := s.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_Removals{Removals: true}, Warrant: s.warrant()})
+			var report roster.Removals
+			if err == nil && json.Unmarshal(reply.GetBody(), &report) == nil {
+				task.Locked(&mu, func() { s.Backup.reports[d] = report })
+			}
+		})
+	}
+	asking.Wait()
+}
+
+// dismisses reports whether the admin has said that a device is not to come back. Its copy and its word then count for nothing.
+func (b *Backup) dismisses(d roster.Device) bool {
+	return b != nil && slices.ContainsFunc(b.Remove, func(t roster.Target) bool { return t.Member == d.Member && (t.Device.IsZero() || t.Device == d.ID) })
+}
+
+// witnessAgainst returns a device that knows of another's removal, since the admission that a roster has of that.
+func (s Survivor) witnessAgainst(r *roster.Roster, d ids.Device) (witness ids.Device, found bool) {
+	if s.Backup == nil {
+		return witness, false
+	}
+	for _, witness := range slices.SortedFunc(maps.Keys(s.Backup.reports), ids.Device.Compare) {
+		if s.Backup.reports[witness].Took(r.Devices[d]) && !s.Backup.dismisses(r.Devices[witness]) {
+			return witness, true
+		}
+	}
+	return witness, false
+}
+
+// renewal returns the change of a draft's roster, and describes the devices that go on another's word.
+// Anybody's word removes a device, which can be invited back. A member can't be, so that takes a word that the strand trusts.
+func (s Survivor) renewal(r *roster.Roster) (n roster.Renewal, removed []string, _ error) {
+	b := s.Backup
+	n = roster.Renewal{Authority: s.authority(), Member: b.Member, Consent: roster.SignConsent(s.Key, s.Strand), Remove: slices.Clone(b.Remove)}
+	n.Strand, n.Actor, n.Now = s.Strand, s.Self, s.Now()
+	for _, d := range r.Active(func(d roster.Device) bool { return !b.dismisses(d) }) {
+		witness, found := s.witnessAgainst(r, d.ID)
+		if found && d.ID == s.Self {
+			return n, nil, failure.New(failure.Forbidden, "the strand was not recovered, since %s says that this device has been removed. "+
+				"If that is the one which was removed, add --remove %s", r.Describe(witness), witness)
+		} else if found {
+			n.Remove, removed = append(n.Remove, roster.Target{Member: d.Member, Device: d.ID}), append(removed, r.Describe(d.ID)+", says "+r.Describe(witness))
+		}
+	}
+	for witness, report := range b.reports {
+		if witness == s.Self || !b.dismisses(r.Devices[witness]) && s.isTrusted(progress{device: witness}) {
+			for _, member := range report.Members {
+				n.Remove = append(n.Remove, roster.Target{Member: member})
+			}
+		}
+	}
+	return n, removed, nil
+}
