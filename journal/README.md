@@ -120,6 +120,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [A check names the state that it was made on](checks-name-their-state.md)
 - [Tenures: pages record their descent](tenures.md)
 - [What a recovery or a restore can't know](recovery-limits.md)
+- [Backups: rows never come back without their ledger](backups.md)
 - [Recovery keys, device names and the founder's vote](recovery-keys.md)
 
 ## Members

@@ -500,3 +500,31 @@ Models that had made none of these changes judged them, by reading unless a row 
 | `TestAConnectionFollowsItsRelaysName` and `TestADeviceTakesLeaveOfTheAddressThatANameHasLeft` have the relay's key answer at the new address before they demand the move and the goodbye, since moving sooner was [the fault](relay-names.md). The second also demands that nothing is sent before. The first counts two look-ups, one for each family | Not yet judged |
 | `TestARefusedStreamLeadsToANamesNextIPAddress` and `TestASilentStreamLeadsToANamesNextIPAddress` have the first IP address take connections, where a name that can't be looked up made the first dial fail. A dial now passes a closed port by itself, so they would have passed untested | Not yet judged |
 | Mechanical: the arguments of `datagram.Dial` and `announced`; the fake resolver of `relayconn` answers only for IPv4; `check` in `mesh` is shared | Not yet judged |
+
+### Restores and backups
+
+`restore` refuses an export of lost commits, so the tests of "recover, then restore a newer export" stopped at that. Each keeps its faults and its counts, over `backup` and `recover --from`. Where the old one demanded `maybe_undone`, the new one demands the true verdict. Where the old one restored after the phone had followed, the new one recovers again with `--overrule`.
+
+| Was | Is | Verdict |
+|---|---|---|
+| `TestAnExportThatIsRestoredAfterARecoveryPaysNothingTwice` | `TestABackupPaysNothingTwice`. Its case of a waived dump now demands only that the waiver works, in `TestLostCommitsAreNotRestoredWithoutTheirKeys` | Not yet judged |
+| `TestARestoredWriteWhoseVerdictWasNeverHeardDoesNotRunAgain` | `TestABackedUpWriteWhoseVerdictWasNeverHeardDoesNotRunAgain` | Not yet judged |
+| `TestARestoredWriteOfAMemberWhoseAdmissionWasLostIsNotCalledRejected`, `TestARestoredKeyHoldsForADeviceThatCameBackAsANewMember`, `TestARestoredKeyHoldsForAKnownMembersDeviceThatCameBackAsANewMember` | `TestABackupKeepsTheAdmissionAndTheKeysOfADeviceThatTheRecovererNeverKnew`. The device keeps its member, and so needs no link | Not yet judged |
+| `TestADirectWriteInDoubtIsNotCalledRejectedBesideItsRestoredRows` | `TestADirectWriteInDoubtIsNotCalledRejectedBesideItsRecoveredRows` | Not yet judged |
+| `TestAKeyThatIsWithdrawnBeforeItsRowsAreRestoredIsNotCalledRejected` | `TestAKeyThatIsWithdrawnBeforeItsRowsAreRecoveredIsNotCalledRejected` | Not yet judged |
+| `TestAResentWriteIsCalledRejectedOnlyIfNoRestoreMayHoldIt`, `TestAnUnheardWriteThatARecoveryRejectsIsInDoubtOnceItsFileIsRestored` | `TestAWriteThatARecoveryRejectsHasCommittedOnceItsBackupIsAdopted`. The first one's case that began by restoring an earlier lost export can't be set up | Not yet judged |
+| `TestAWriteIsInDoubtIfItsUndoingBringsBackAFileThatHeldIt` | `TestAWriteThatARecoveryRanAgainCountsOnceWhenItsBackupIsAdopted`. No export of this history can now hold a lost write, but by the waiver | Not yet judged |
+| `TestTheRecoverersQueuedWritesWaitForTheRestoreOfANewerExport` | `TestTheRecoverersQueuedWritesCommitOnTopOfTheBackup`. Nothing has to wait now, so its three other ways of ending the wait are gone | Not yet judged |
+| `TestAnExportOfThePastHoldsBackNoLaterWrite`, `TestAnExportOfTheMiddleOfABatchHoldsBackNoLaterWrite` (expected to fail) | `TestNoExportOfALostPastIsRestoredAndNoLaterWriteIsHeldBack` | Not yet judged |
+| `TestADirectWriteThatIsRestoredAfterARecoveryKeepsItsKey` | `TestADirectWriteInABackupKeepsItsKey`. A rejection's key now holds too | Not yet judged |
+| `TestAnExportPassesOnWhatARestoreBroughtBack`, and the script `second-restore-forgets-a-phones-first-member.py` | `TestTwoRecoveriesFromBackupsPayNothingTwice`, in four orders | Not yet judged |
+| `TestARestoredWriteOfAnEarlierRunDoesNotRunAgainFromABackup` | `TestABackedUpWriteOfAnEarlierRunDoesNotRunAgainFromARestoredPhone` | Not yet judged |
+| `TestALostWriteThatALaterOnePassedOverIsNotCalledRejectedBesideItsRows` | The same name, in both orders | Not yet judged |
+| `TestARestoreKeepsTheKeysOfAMemberWhoJoinsAgainByTheSameLink` | `TestAMembersKeysOutlastItsUsedLinkInABackup`. The link stays used | Not yet judged |
+| `TestADismissedWriteIsNotCalledRejectedBesideItsRestoredRows` | `TestADismissedWriteIsNotCalledRejectedBesideItsRecoveredRows` | Not yet judged |
+| `TestLostCommitsAreNotRestoredWithoutTheirKeys` | The same name. It demands the refusal of any such export, whole, dumped or edited | Not yet judged |
+| `TestAnExportOfAnotherHistorySaysNothingOfWhatItHolds`, `TestARestoreOfAnotherHistorysFileDoesNotKeepThisOnesLastMigration` | The same names. Each demands the refusal, and then its old result under the waiver | Not yet judged |
+| `TestAQueuedWriteAfterALeapIsNotPaidTwiceByARestoreOnTheChosenRecovery` | The same name and sum. It demands the refusal | Not yet judged |
+| `TestAQueuedWriteCountsOnceInAnyOrderOfTheWorstDay` | Its 12 seeds make the same draws, and accept only that refusal from a restore. 12 more recover from a backup, at once or after a recovery without it | Not yet judged |
+| `TestAListOfKeysSaysFromWhereItIsWhole`, `TestAnExportThroughTheAPIHasItsKeys` | Deleted with the lists | Not yet judged |
+| `TestAnExportOverHTTPListsEachRunsWritesAndItsKeys` | `TestAnExportOverHTTPBearsItsMark` | Not yet judged |

@@ -5,15 +5,13 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could lose data or answer wrongly
 
 Recovery, history and pools:
-- An only voter's vouched rollback doesn't bar an earlier release's restore. A queued write can expire while its device's recovery holds it back.
-- Seen: on an emptied admin, `recover --trust` takes only a whole id, and gives `catching_up` for a name. An export that is loaded into memory and serialized is called damaged until `VACUUM`.
+- An only voter's vouched rollback doesn't bar the restore of a file with no mark. A queued write can expire while its device's recovery holds it back.
 - In `database/sql`, after a statement's context ends, its transaction's later calls give `internal`.
 - Seen twice: a removed admin who had recovered, and then made a direct write on that history, didn't show `removed` within a minute of the old voter's return. With only a queued write it does.
-- By reading, an export doesn't carry the owners of keys that an earlier restore brought, so a repeat may run after a second recovery. And an eviction never finishes beside a relay that is dead for good.
+- By reading, an eviction never finishes beside a relay that is dead for good.
 - A lone old host that returns after a guest's recovery keeps that guest.
 Seen once each, with no script:
 - Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.
-- A restore of a newer export after `recover` left rows of a member whom the recovery lacks, with no word.
 - Two devices that had been full for 13 minutes had equal replicas 20 s after they got room, but their feeds were far behind. In one process, after 25 s of a full disk, a phone's feed and a voter's each took under 1.5 s for 8,000 commits.
 - A voter that restarted 6 s after its pool had followed a successor reached no relay (at bdce1856).
 

@@ -10,4 +10,6 @@ A model found this while it tested recoveries with `export --at`.
 
 **Cost.** None, but the fault stays for a position in the middle of a batch. The next position or an earlier one may do.
 
-**Test.** `TestAnExportOfThePastHoldsBackNoLaterWrite`.
+**Later.** `restore` now refuses an export of lost commits, and [exports list no queues](../backups.md), which ended the rest.
+
+**Test.** `TestNoExportOfALostPastIsRestoredAndNoLaterWriteIsHeldBack`.

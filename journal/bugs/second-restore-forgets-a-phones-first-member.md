@@ -6,8 +6,8 @@ A model found this, in the part `end-fixes`.
 
 **Cause.** `noteLostOwners` keeps one former member for each device, and the second restore overwrites the first.
 
-**Fix.** None yet. It would have to keep each, for a key's life.
+**Fix.** `restore` refuses such an export. A [backup](../backups.md) keeps the phone's admission, so it never becomes a new member.
 
-**Cost.** None so far.
+**Cost.** See there.
 
-**Test.** `known-issues/recovery/second-restore-forgets-a-phones-first-member.py` is expected to fail.
+**Test.** `TestTwoRecoveriesFromBackupsPayNothingTwice` and `TestABackupKeepsTheAdmissionAndTheKeysOfADeviceThatTheRecovererNeverKnew`.

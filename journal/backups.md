@@ -1,0 +1,1 @@
+# Backups: rows never come back without their ledger
