@@ -78,7 +78,7 @@ func (f *plainFile) readMark() (m Mark) {
 
 // seals reports whether a file's header shows that it is unchanged since it got the mark.
 func (m Mark) seals(header string) bool {
-	return len(header) >= changeCounter && strings.HasPrefix(header[changeCounter:], string(m.seal()))
+	return len(header) >= validFor && strings.HasPrefix(header[changeCounter:], string(m.seal()))
 }
 
 // settleDump gives a file that a script has built the settings that its mark repeats, unless the script has set them itself.

@@ -61,9 +61,25 @@ func freePagesOf(file io.ReaderAt, trunk uint32) (map[uint32]bool, error) {
 	return free, nil
 }
 
+func (f *plainFile) isChecksummed() bool {
+	rows, _ := f.query(`SELECT checksummed FROM ` + markTable) // any other file lacks that, as an earlier release's does
+	return len(rows) > 0
+}
+
+// isUnchanged reports whether an export's header shows that nobody has edited it. A copy into memory keeps its change counter through
+// any edit, but SQLite has then begun its cookie afresh.
+func (f *plainFile) isUnchanged(header string) bool {
+	const fewChanges = 1 << 10
+	if !f.readMark().seals(header) {
+		return false
+	}
+	cookie := binary.BigEndian.Uint32([]byte(header[cookieAt:]))
+	return cookie == 0 || cookie > fewChanges || !f.isChecksummed()
+}
+
 // checkUndamaged refuses an export whose bytes have changed though nobody has edited it. f is the file at path.
 func (f *plainFile) checkUndamaged(path string) error {
-	if rows, _ := f.query(`SELECT checksummed FROM ` + markTable); len(rows) == 0 { // any other file lacks that, as an earlier release's does
+	if !f.isChecksummed() {
 		return nil
 	}
 	file, err := os.Open(path)
@@ -72,7 +88,7 @@ func (f *plainFile) checkUndamaged(path string) error {
 	}
 	defer file.Close()
 	header := make([]byte, headerSize)
-	if _, err := file.ReadAt(header, 0); err != nil || !f.readMark().seals(string(header)) {
+	if _, err := file.ReadAt(header, 0); err != nil || !f.isUnchanged(string(header)) {
 		return err
 	}
 	sum, err := checksumOf(file)

@@ -35,4 +35,14 @@ func TestAnExportWithOneBitFlippedIsRefused(t *testing.T) {
 	damaged[bytes.Index(whole, []byte("grocer"))+len("grocer")] ^= 0x40
 	wantFailure(t, importing(damaged, ""), failure.Invalid, "checksum")
 	must(t, importing(damaged, `VACUUM`))
+
+	// This is what comes of copying it into memory, editing it there and serializing it.
+	copy(damaged[cookieAt:], []byte{0, 0, 0, 1})
+	must(t, importing(damaged, ""))
+	file, err := OpenRestoreFile(background, path, TempSpace{Dir: t.TempDir()})
+	must(t, err)
+	defer file.Close()
+	if file.mark != (Mark{}) || file.Claim().Position != 2 {
+		t.Errorf("it proves %v, and claims %v", file.mark, file.Claim())
+	}
 }

@@ -106,7 +106,7 @@ func (f *plainFile) readOrigin(header string) (origin, error) {
 		return origin{claimed: f.readMark(), waived: f.hasWaiver()}, err
 	}
 	mark, claimed := Mark{}, f.readMark()
-	if claimed.seals(header) {
+	if f.isUnchanged(header) {
 		mark = claimed
 	}
 	suspects, unlisted := f.query(`SELECT 1 FROM ` + quarantineView)
