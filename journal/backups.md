@@ -1,1 +1,59 @@
 # Backups: rows never come back without their ledger
+
+## The problem
+
+The fifth release's answer to "all storage is gone, and my export is newer than any copy" was `recover` and then `restore`. That brought back rows without the verdicts, keys and members that went with them.
+So an export carried summaries: how far each of 524,288 queues had got, the names of 262,144 keys, and whose each device was. The leader guessed from them, and answered `maybe_undone`.
+
+Every summary had a gap, and each fix left a narrower one. Five were still open:
+
+- A phone that came back as a new member twice paid twice.
+- An export from the middle of a batch held back later writes.
+- An older phone called a standing payment rejected.
+- Every earlier write turned `maybe_undone`.
+- Credit came back that named a member whom the strand had lost.
+
+It also needed an admin's device with a copy, which a phone often isn't.
+
+## The rule
+
+`restore` goes only back along the strand's own history. Lost commits return only in a whole replica, and a backup is one in a file.
+Exactly-once then needs no code of its own: the file has the leader's own tables, and devices treat its recovery as any other. Of the 21 rows in [the changed tests](changed-tests.md#restores-and-backups), most turned a demand for `maybe_undone` into one for the true verdict. All of those passed on their first run, with no change to the outbox or the leader.
+
+### What `restore` judges by
+
+A file's mark is its position and the tenure that committed it. Three things were taken for an ancestor before: no mark, a tenure that has been forgotten, and whatever an older device said. Now the first two pass only while the strand has never forked, and the leader repeats the check.
+
+A leap after a reboot is not counted as a fork, although it may hide a rollback. Counting it would refuse every plain SQL file on a strand of one device after its first reboot. A marked file from the lost stretch is refused anyway, by its tenure.
+
+The program had to give the claimed tenure to a new leader, and still run on an old one. A new SQL function would fail there, so it is a step that calls nothing, which the leader reads before it runs the program.
+
+## How a backup is adopted
+
+| Option | For | Against |
+|---|---|---|
+| Advise copies of a node's folder | No code | The node must stop. It holds the device's key and every other strand, and can't serve a new device |
+| Install the file as the replica, and then recover as ever | The least code | A recovery that stops, as for `--trust`, leaves the old roster installed. A second try without `--from` would then skip the confirmation and keep the old invitations. It needs a stored flag, and a way to undo |
+| **Survey by the file's state, and install it only with the new history** | A refusal leaves none of its pages. One pass over the disk | The survey must ask "the replica or the file?" in one place, `Survivor.state` |
+
+Only the last was built. The second was weighed on paper.
+
+**A new device is a stranger.** The first plan had it stop whenever a member's device refused it, and tell the admin to recover there. But in the real disaster the phones are online, and one usually has more than last night's file. So the recovery key's warrant, which already fetched voters' logs, now also gets progress, removals and pages. The network allows a stranger 20 messages a second, so the donor counts it as a peer while it asks.
+
+**A refusal is evidence.** A device that has a copy and doesn't know the recovering one may have removed it, or may only be old. An ordinary recovery passes over it. With a backup that could lose a year, so it stops.
+
+**A backup found too late.** An only voter that has recovered may recover again, since nobody else acknowledges anything. If both lines have commits, a person chooses with `--overrule`, and the other is saved as any abandoned history is.
+
+## Its roster is old
+
+- The admin confirms the members *before* the survey, from the file alone. Asking afterwards would show a better list, but needs a second survey of up to 75 s, or a question in the middle of a request. What the survey learns only shortens the list, or replaces it with a newer replica's.
+- Removals are asked for before the survey too. The old roster trusts a stolen admin's device, whose "later" copy would otherwise be adopted unasked. It now needs `--trust`.
+- Any member may lie about removals. Believing none would let a thief back in, and believing all would let one member end everybody's membership for good. So anybody's word removes a device, which can be invited back to its member, and only a trusted word removes a member.
+- "End every recovery key" can't include the one that a member's device has just used, or the strand would have no admin.
+
+**A wrong guess.** An admin's device that joined after the backup can recover from it, and I expected members to follow as usual. Those that know when it joined refuse: a right given after the adopted index doesn't count, which stops a former admin's old recovery from coming to life. That rule stays, so they need `join --overrule`, and the result says so.
+
+## Who may make one
+
+Every replica has these same pages, so no rule here keeps a secret from a member who reads its own disk. Admins and storage devices may, since theirs are the copies that `recover` takes unasked.
+Signing the file was dropped. A new device could check the signer only against the file's own roster.
