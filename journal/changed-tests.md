@@ -528,3 +528,10 @@ Models that had made none of these changes judged them, by reading unless a row 
 | `TestAQueuedWriteCountsOnceInAnyOrderOfTheWorstDay` | Its 12 seeds make the same draws, and accept only that refusal from a restore. 12 more recover from a backup, at once or after a recovery without it | Not yet judged |
 | `TestAListOfKeysSaysFromWhereItIsWhole`, `TestAnExportThroughTheAPIHasItsKeys` | Deleted with the lists | Not yet judged |
 | `TestAnExportOverHTTPListsEachRunsWritesAndItsKeys` | `TestAnExportOverHTTPBearsItsMark` | Not yet judged |
+
+### A pool's address
+
+| Change | Why, and what replaces it | Verdict |
+|---|---|---|
+| `known-issues/pools/one-quick-relay-of-three-leads-to-a-rival.py` is deleted | `TestOneQuickRelayOfThreeLeadsToNoRival` plays it on the real transport with a virtual clock, and demands the refusal | not yet judged |
+| `TestAPoolsAddressOutlastsItsRelayOnANodeThatHasTheNewOne` becomes `TestAPoolWhoseRelayHasGoneNeedsItsNewAddress` | It demanded that an address works with none of its relays, which the rule now forbids. It demands the refusal, and that the new address works | not yet judged |

@@ -6,8 +6,29 @@ A model found this, in the part `last-fixes`.
 
 **Cause.** The search stops a second after the first pool that it finds. And the voters' records are kept in a relay's memory, for three days.
 
-**Fix.** None yet. A search that waited for half of the address's relays would still work beside a dead one of three, and the records could be lasting ones. Neither has been built.
+**Fix.** A search needs a majority of the address's relays to have answered, and one that falls silent while its claim is traced doesn't count. The wait of a second is gone. The search still lets its first question to every relay end, which the network bounds, so one true relay that works is enough.
+The voters file their line as *kept* records, which a relay saves for 400 days.
 
-**Cost.** The first would stop `create --pool` once over half of an app's built-in relays have gone. The second takes places that storage devices' marks need.
+| Also considered | Why not |
+|---|---|
+| Half of the relays, so that two can lose one | The rival's own relay is then half of two |
+| Lasting records, as marks are | A device has 24, and the oldest makes way. A long line would push out its host's mark and tickets, on earlier relays too |
+| Saving every record | A host has thousands, and their tags change each week |
+| Letting the device's own relays stand in for dead ones | The true pool may never have filed there, so their silence about it shows nothing |
 
-**Test.** `known-issues/pools/one-quick-relay-of-three-leads-to-a-rival.py` is expected to fail.
+**Cost.** An address stops working once half of its relays are gone, where the device's own relays used to be enough. Each council takes two more records at each relay for each voter.
+
+**Tests.** `TestOneQuickRelayOfThreeLeadsToNoRival`, `TestTheTrueHostsRecordsOutlastTheirRelaysRestart` and `TestAnAddressWorksBesideOneDeadRelayOfThree`.
+
+## The remainder has no fix
+
+The claim: no rule keeps a device that has only the address from a rival, if it reaches nothing but former voters and relays that hold no true record of a later council.
+
+1. Let A be the world in which the address's voters are still the pool. Let B be the world in which they handed over, and later started their backups from A's time, beside relays that are theirs or have lost the successors' records.
+2. In B those voters and relays hold just the state that they held in A, and their clocks may be the same. So they send the same bytes, at the same times.
+3. The device holds only the address, so it acts alike in both. In A it must store its strand, or no address would work. So it does in B.
+
+A date after which the address is refused would end that, but only by ending it in A too.
+
+A relay can lose the records by losing its disk, by 400 days without a renewal, or to someone who files under the same tag with 32 keys from many addresses. One of the fifth release loses them at a restart, or in three days. One that is full never takes them, and one that the pool has left gets no later ones.
+The proof covers those only in that the device can't tell them from A. That crowding is possible at all is a choice: to evict nothing would let the same attacker keep later voters from filing.

@@ -26,7 +26,7 @@ Take a device with only the address, which gets nothing that a true host has mad
 
 Only an address that ends could avoid that, and apps have theirs built in. An address that is printed later narrows whom it trusts, but its voters can leave too.
 
-A dead relay and a slow one are alike until the slow one answers, so a search that works beside a dead relay must stop waiting at some time.
+A dead relay and a slow one are alike until the slow one answers, so a search that works beside a dead relay must stop waiting at some time. It may do so only once most have answered.
 
 A recovery is signed by a keeper or a recovery key, which an address doesn't name and which may have been added since. If a record that merely claimed one ended an address, any holder of the address could stop the pool. So old voters that have not heard of it look just as they would without it.
 

@@ -98,7 +98,7 @@ func TestARemovedKeeperGetsNoNewStrandForHostsOfItsOwn(t *testing.T) {
 	})
 }
 
-func TestAPoolsAddressOutlastsItsRelayOnANodeThatHasTheNewOne(t *testing.T) {
+func TestAPoolWhoseRelayHasGoneNeedsItsNewAddress(t *testing.T) {
 	inPool(t, unnamed(3), func(w *world) {
 		old := w.relay
 		w.relay = w.startRelay().Address()
@@ -109,6 +109,8 @@ func TestAPoolsAddressOutlastsItsRelayOnANodeThatHasTheNewOne(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.cut.Store(w.keeper.ip.Prev(), true)
 		time.Sleep(time.Minute)
+		w.storesNothingBy(w.address, strandline.ErrNoQuorum)
+		w.address = w.status().Address
 		admin := w.found(1)
 		admin.start()
 		admin.pay()

@@ -12,8 +12,10 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/lab/packetnet"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/mesh"
+	"github.com/strandline/strandline/internal/network/relay"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/strands/discovery"
 	"github.com/strandline/strandline/internal/trust/invite"
@@ -35,24 +37,27 @@ func (w *world) replaceHosts() (former []*machine) {
 	return former
 }
 
-// keepApart drops what some machines and one address send each other.
-func (w *world) keepApart(machines []*machine, other netip.Addr) {
+// keepApart drops what some machines and some addresses send each other.
+func (w *world) keepApart(machines []*machine, others ...netip.Addr) {
 	isOne := func(ip netip.Addr) bool {
 		return slices.ContainsFunc(machines, func(m *machine) bool { return m.ip == ip })
 	}
 	w.packets.SetFilter(func(from, to netip.AddrPort, packet []byte) bool {
-		apart := from.Addr() == other && isOne(to.Addr()) || to.Addr() == other && isOne(from.Addr())
+		apart := slices.Contains(others, from.Addr()) && isOne(to.Addr()) || slices.Contains(others, to.Addr()) && isOne(from.Addr())
 		return !apart && w.passes(from, to, packet)
 	})
 }
 
 // outliveHosts replaces a pool's hosts and stops the new ones. The old ones and the keeper then run their backups, at three
 // relays of their own. It returns the address that the old ones had printed, of whose relays only the first has true records.
-func (w *world) outliveHosts() (address string) {
-	trueRelay := w.keeper.ip.Prev()
+func (w *world) outliveHosts() (address string) { return w.outliveHostsAt(3) }
+
+// outliveHostsAt is outliveHosts for so many relays of theirs. The pool may have more true ones than its first.
+func (w *world) outliveHostsAt(theirRelays int, trueRelays ...netip.Addr) (address string) {
+	trueRelays = append(trueRelays, w.keeper.ip.Prev())
 	w.replaceHosts()
 	var theirs []netip.Addr
-	for range 3 {
+	for range theirRelays {
 		relay := w.startRelay().Address()
 		theirs = append(theirs, w.lastIP)
 		w.asKeeper(func(*strandline.Pool) { w.keeper.changePool(roster.AddRelay(relay)) })
@@ -75,7 +80,7 @@ func (w *world) outliveHosts() (address string) {
 		m.stop()
 	}
 
-	w.keepApart(rivals, trueRelay) // its marks would show that the backups are old
+	w.keepApart(rivals, trueRelays...) // their marks would show that the backups are old
 	for _, ip := range theirs {
 		w.cut.Delete(ip)
 	}
@@ -104,6 +109,54 @@ func (w *world) storesNothingBy(address string, refusal error) {
 
 func TestALaterAddressLeadsToNoFormerHostsWhileOneRelayHasATrueRecord(t *testing.T) {
 	inPool(t, unnamed(3), func(w *world) { w.storesNothingBy(w.outliveHosts(), strandline.ErrNoQuorum) })
+}
+
+// listRelay gives the pool another relay, and returns a way to restart that.
+func (w *world) listRelay() (ip netip.Addr, restart func()) {
+	ip = w.newIP()
+	config := relay.Config{Dir: w.TempDir(), Listen: ip.String() + ":4710", Sockets: w.packets.Listen}
+	server := must(relay.Start(config))
+	w.Cleanup(func() { server.Close() })
+	w.asKeeper(func(*strandline.Pool) { w.keeper.changePool(roster.AddRelay(server.Address())) })
+	return ip, func() { server.Close(); server = must(relay.Start(config)) }
+}
+
+func TestOneQuickRelayOfThreeLeadsToNoRival(t *testing.T) {
+	for _, oneWay := range []time.Duration{1200 * time.Millisecond, time.Hour} {
+		t.Run(oneWay.String(), func(t *testing.T) {
+			inPool(t, unnamed(3), func(w *world) {
+				second, _ := w.listRelay()
+				address := w.outliveHostsAt(1, second)
+				for _, ip := range []netip.Addr{w.keeper.ip.Prev(), second} {
+					if w.packets.SetLink(ip.String(), packetnet.Link{Delay: min(oneWay, 2*time.Second)}); oneWay == time.Hour {
+						w.cut.Store(ip, true)
+					}
+				}
+				w.storesNothingBy(address, strandline.ErrNoQuorum)
+			})
+		})
+	}
+}
+
+func TestTheTrueHostsRecordsOutlastTheirRelaysRestart(t *testing.T) {
+	inPool(t, unnamed(3), func(w *world) {
+		second, restart := w.listRelay()
+		address := w.outliveHostsAt(1, second)
+		w.cut.Store(w.keeper.ip.Prev(), true)
+		restart()
+		w.storesNothingBy(address, strandline.ErrNoQuorum)
+	})
+}
+
+func TestAnAddressWorksBesideOneDeadRelayOfThree(t *testing.T) {
+	inPool(t, unnamed(3), func(w *world) {
+		dead, _ := w.listRelay()
+		w.listRelay()
+		time.Sleep(time.Minute)
+		w.address = w.status().Address
+		w.cut.Store(dead, true)
+		w.found(1)
+	})
 }
 
 func TestALaterAddressLeadsToNoHostsThatFormerOnesAdmit(t *testing.T) {

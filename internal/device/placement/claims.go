@@ -25,7 +25,7 @@ type claim struct {
 	voters string
 }
 
-func (s *search) noteClaim(relay string, publisher ids.Device, record []byte) {
+func (s *search) noteClaim(relay string, kept bool, publisher ids.Device, record []byte) {
 	where := new(wire.Whereabouts)
 	if wire.Unmarshal(record, where) != nil {
 		return
@@ -35,7 +35,7 @@ func (s *search) noteClaim(relay string, publisher ids.Device, record []byte) {
 	first := s.descent[0]
 	for _, tip := range where.GetTips() {
 		if tip.GetHistory() == council.History(first) && tip.GetNumber() > first.GetNumber() {
-			line := discovery.Line{Strand: s.address.Strand, Publisher: publisher, History: tip.GetHistory()}
+			line := discovery.Line{Strand: s.address.Strand, Publisher: publisher, History: tip.GetHistory(), Kept: kept}
 			s.claims[claim{relay, line, tip.GetNumber() - first.GetNumber(), string(tip.GetVoters())}] = true
 			return
 		}
@@ -43,7 +43,8 @@ func (s *search) noteClaim(relay string, publisher ids.Device, record []byte) {
 }
 
 // traceClaims reports whether some record has proved a council that the descent lacked. It asks nothing while all agree with that.
-func (s *search) traceClaims(ctx context.Context) bool {
+// A relay that falls silent on a claim is taken out of heard.
+func (s *search) traceClaims(ctx context.Context, heard map[ids.Device]bool) bool {
 	var claims []claim
 	var descent []*wire.Council
 	task.Locked(&s.mu, func() {
@@ -58,7 +59,10 @@ func (s *search) traceClaims(ctx context.Context) bool {
 			continue
 		}
 		tracing.Go(func() {
-			if chain := s.departure(ctx, c, descent); chain != nil {
+			switch chain, err := s.departure(ctx, c, descent); {
+			case err != nil:
+				task.Locked(&s.mu, func() { delete(heard, keyOf(c.relay)) })
+			case chain != nil:
 				s.learn(ctx, chain)
 				proved.Store(true)
 			}
@@ -70,9 +74,12 @@ func (s *search) traceClaims(ctx context.Context) bool {
 
 // departure returns a claimant's line up to a council by which it provably leaves the descent or goes on from it, or nil.
 // It starts on the descent and ends off it, so halving finds such a step, and a liar can't have the whole line read.
-func (s *search) departure(ctx context.Context, c claim, descent []*wire.Council) []*wire.Council {
-	read := func(step int) *wire.Council {
-		return c.line.Read(ctx, s.device.Network, c.relay, descent[0].GetNumber()+uint64(step))
+func (s *search) departure(ctx context.Context, c claim, descent []*wire.Council) (_ []*wire.Council, err error) {
+	read := func(step int) (filed *wire.Council) {
+		if err == nil {
+			filed, err = c.line.Read(ctx, s.device.Network, c.relay, descent[0].GetNumber()+uint64(step))
+		}
+		return filed
 	}
 	leaves := func(step int, next *wire.Council) bool {
 		return step == len(descent) || !slices.Equal(council.Devices(next), council.Devices(descent[step]))
@@ -80,7 +87,7 @@ func (s *search) departure(ctx context.Context, c claim, descent []*wire.Council
 	last := int(min(c.steps, uint64(len(descent))))
 	step := 1 + sort.Search(last-1, func(i int) bool { return leaves(1+i, read(1+i)) })
 	if next := read(step); leaves(step, next) && council.HandsOver(s.address.Strand, descent[step-1], next) {
-		return append(slices.Clone(descent[:step]), next)
+		return append(slices.Clone(descent[:step]), next), nil
 	}
-	return nil
+	return nil, err
 }

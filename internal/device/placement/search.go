@@ -2,6 +2,8 @@ package placement
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/strands/discovery"
@@ -20,12 +23,8 @@ import (
 	"github.com/strandline/strandline/internal/trust/roster/rosterpb"
 )
 
-const (
-	// maxAsked bounds the devices that one search calls.
-	maxAsked = 2 * pool.MaxHosts
-	// dissentTime is how long a search that has its answer waits for the devices and relays that have given none, beyond the time that it took.
-	dissentTime = time.Second
-)
+// maxAsked bounds the devices that one search calls.
+const maxAsked = 2 * pool.MaxHosts
 
 var errForked = failure.New(failure.Forbidden, "two sets of hosts claim to be the pool at this address, and a former keeper or former hosts have made one of them: "+
 	"ask the pool's keeper for the address that `strandline pool status` prints today")
@@ -46,13 +45,16 @@ type search struct {
 	// claims are what the relays' records say of the newest council.
 	claims map[claim]bool
 	asked  []ids.Device
-	// unheard counts the first calls and lookups that have not ended.
-	unheard int
+	// heard holds the keys of the relays that have shown their records.
+	heard map[ids.Device]bool
+	// untried counts the relays whose first lookup has not ended. Any one may be the last with a true host's records.
+	untried int
 	answers map[ids.Device]Pool
 }
 
-// Find reads a pool, fresh, on a device that has only its address. It also looks at the device's own relays, since the
-// address may be older than the pool's.
+// Find reads a pool, fresh, on a device that has only its address. Former voters can pose as the pool, and only the
+// true ones' records show them up, so most of the address's relays must answer. It also looks at the device's own, since
+// the address may be older than the pool's.
 func Find(ctx context.Context, d *member.Device, address invite.Link, ownRelays []string) (Pool, error) {
 	first := new(wire.Council)
 	if wire.Unmarshal(address.View, first) != nil {
@@ -60,17 +62,18 @@ func Find(ctx context.Context, d *member.Device, address invite.Link, ownRelays 
 	}
 	s := &search{
 		device: d, address: address, errands: map[ids.Strand][]string{ids.NewStrand(): address.Relays},
-		descent: []*wire.Council{first}, answers: map[ids.Device]Pool{}, claims: map[claim]bool{},
+		descent: []*wire.Council{first}, answers: map[ids.Device]Pool{}, claims: map[claim]bool{}, heard: map[ids.Device]bool{},
 	}
 	if others := slices.DeleteFunc(slices.Clone(ownRelays), func(r string) bool { return slices.Contains(address.Relays, r) }); len(others) > 0 {
 		s.errands[ids.NewStrand()] = others
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, 2*timing.Search, failure.New(failure.NoQuorum,
-		"the pool %q did not answer: check that most of its hosts are running, and that this device can reach its relays", address.Name))
+		"the pool %q did not answer: check that most of its hosts are running, and that this device can reach most of the relays in its address. "+
+			"If those have gone, ask its keeper for the address that `strandline pool status` prints today", address.Name))
 	ctx = link.Awaited(ctx)
 	for errand, relays := range s.errands {
 		defer d.Network.DropCircle(errand)
-		s.unheard += len(relays)
+		s.untried += len(relays)
 	}
 	defer s.calls.Wait()
 	defer cancel()
@@ -98,49 +101,69 @@ func (s *search) clockLead() time.Duration {
 	return s.device.Now().Sub(latest)
 }
 
-func (s *search) await(ctx context.Context) (found Pool, refusal error) {
-	for began := time.Now(); found.Table == nil && refusal == nil; {
-		if err := s.news.Until(ctx, func() bool { p, err := s.agreed(); return p.Table != nil || err != nil }); err != nil {
+func (s *search) await(ctx context.Context) (Pool, error) {
+	for {
+		var heard map[ids.Device]bool
+		err := s.news.Until(ctx, func() bool {
+			var untried int
+			task.Locked(&s.mu, func() { heard, untried = maps.Clone(s.heard), s.untried })
+			p, err := s.agreed()
+			return err != nil || p.Table != nil && s.isMajority(heard) && untried == 0
+		})
+		if err != nil {
 			return Pool{}, err
 		}
-		moment, cancel := context.WithTimeout(ctx, dissentTime+min(time.Since(began), dissentTime))
-		_ = s.news.Until(moment, s.allHeard) // the rest may be dead
-		cancel()
-		for s.traceClaims(ctx) {
+		for s.traceClaims(ctx, heard) {
 		}
-		if ctx.Err() != nil { // a claim may be untraced
+		// A late answer or a record may have brought newer voters.
+		if found, refusal := s.agreed(); refusal != nil || found.Table != nil && s.isMajority(heard) {
+			return found, refusal
+		}
+		if !task.Sleep(ctx, timing.Poll) {
 			return Pool{}, context.Cause(ctx)
 		}
-		found, refusal = s.agreed() // a late answer or a record may have brought newer voters
 	}
-	return found, refusal
 }
 
-// lookAt asks whomever a relay names. Every relay is heard out, since any one may be the last with a true host's records.
+func keyOf(relay string) ids.Device {
+	address, _ := relayaddr.ParseAddress(relay) // one that is malformed never answers
+	return address.Key
+}
+
+// isMajority reports whether most of the address's relays are among some. One that is listed twice counts once.
+func (s *search) isMajority(relays map[ids.Device]bool) bool {
+	listed, among := map[ids.Device]bool{}, map[ids.Device]bool{}
+	for _, relay := range s.address.Relays {
+		key := keyOf(relay)
+		if listed[key] = true; relays[key] {
+			among[key] = true
+		}
+	}
+	return len(among) > len(listed)/2 || len(listed) == 0
+}
+
+// lookAt asks whomever a relay names, and goes on looking, since a host may yet come.
 func (s *search) lookAt(ctx context.Context, relay string, pause time.Duration) {
-	look := func() {
-		_ = s.device.Network.Lookup(ctx, discovery.LastResort(s.address.Strand), []string{relay}, func(voter ids.Device, record []byte) {
-			s.noteClaim(relay, voter, record)
+	look := func(kept bool) error {
+		return s.device.Network.Lookup(ctx, discovery.Tips(s.address.Strand, kept), []string{relay}, func(voter ids.Device, record []byte) {
+			s.noteClaim(relay, kept, voter, record)
 			s.ask(ctx, voter)
-		}) // it is repeated
+		})
 	}
-	look()
-	for s.heard(); task.Sleep(ctx, pause); {
-		look()
+	for first := true; first || task.Sleep(ctx, pause); first = false {
+		kept := make(chan error, 1)
+		s.calls.Go(func() { kept <- look(true) })
+		err := errors.Join(look(false), <-kept)
+		task.Locked(&s.mu, func() {
+			if err == nil {
+				s.heard[keyOf(relay)] = true
+			}
+			if first {
+				s.untried--
+			}
+		})
+		s.news.Broadcast()
 	}
-}
-
-func (s *search) heard() {
-	defer s.news.Broadcast()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.unheard--
-}
-
-func (s *search) allHeard() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.unheard == 0
 }
 
 // voters is the newest council that has been proved. The caller holds s.mu.
@@ -160,11 +183,8 @@ func (s *search) ask(ctx context.Context, devices ...ids.Device) {
 		s.device.Network.SetCircle(errand, link.Circle{Relays: relays, Peers: s.asked, Unproven: s.asked})
 	}
 	for _, d := range s.asked[before:] {
-		s.unheard++
 		s.calls.Go(func() {
-			err := s.call(ctx, d)
-			for s.heard(); err != nil && task.Sleep(ctx, time.Second); {
-				err = s.call(ctx, d)
+			for s.call(ctx, d) != nil && task.Sleep(ctx, time.Second) {
 			}
 		})
 	}

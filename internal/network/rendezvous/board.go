@@ -67,7 +67,7 @@ func (b *Board) fileOver(over *Version, publisher ids.Device, from fairshare.Sou
 func (b *Board) file(publisher ids.Device, from fairshare.Source, f Filing, now time.Time) bool {
 	if b.entries == nil {
 		b.entries, b.usage, b.room = map[Tag][]entry{}, map[ids.Device]int{}, fairshare.NewRoom(boardBytes)
-		b.lasting = lasting{tags: map[ids.Device][]Tag{}, unsaved: map[place]struct{}{}, began: now}
+		b.lasting = lasting{tags: map[owner][]Tag{}, unsaved: map[place]struct{}{}, began: now}
 		b.lasting.marks, b.lasting.larger = newStock(maxMarks), newStock(lastingBytes)
 	}
 	b.filed++

@@ -23,6 +23,8 @@ const (
 	// lastingPrefix starts the secret and the tag of a lasting record.
 	lastingPrefix       = "lasts:"
 	lastingPerPublisher = 24
+	// keptPrefix does the same for a kept record. A publisher's oldest is not replaced, since they are parts of a whole.
+	keptPrefix, keptPerPublisher = "keeps:", 2048
 	// The smallest, which are the marks of storage devices, have room of their own. So nothing else can crowd one out,
 	// and one can always be renewed.
 	markSealed, maxMarks = 256, 250_000
@@ -35,13 +37,23 @@ func Lasting(secret Secret) Secret {
 	return secret
 }
 
-func (s Secret) lasts() bool { return bytes.HasPrefix(s[:], []byte(lastingPrefix)) }
-func (t Tag) lasts() bool    { return bytes.HasPrefix(t[:], []byte(lastingPrefix)) }
+// Kept returns the secret under which a record lasts, but is for others. A device may have many, and they never take
+// the place of those that it leaves for itself.
+func Kept(secret Secret) Secret {
+	copy(secret[:], keptPrefix)
+	return secret
+}
+
+func isKept(name []byte) bool { return bytes.HasPrefix(name, []byte(keptPrefix)) }
+func lasts(name []byte) bool  { return isKept(name) || bytes.HasPrefix(name, []byte(lastingPrefix)) }
+
+func (s Secret) lasts() bool { return lasts(s[:]) }
+func (t Tag) lasts() bool    { return lasts(t[:]) }
 
 // lasting is a board's account of its lasting records. The board's lock guards it.
 type lasting struct {
-	// tags holds each publisher's, oldest first.
-	tags map[ids.Device][]Tag
+	// tags holds each publisher's of each kind, oldest first.
+	tags map[owner][]Tag
 	// marks are counted by number, and the larger records by bytes.
 	marks, larger *stock
 	// unsaved are those that have been filed or removed since the last call of Changes.
@@ -69,29 +81,37 @@ type place struct {
 	tag       Tag
 }
 
+// owner is a publisher, for either its kept records or its others.
+type owner struct {
+	publisher ids.Device
+	kept      bool
+}
+
+func (p place) owner() owner { return owner{p.publisher, isKept(p.tag[:])} }
+
 func (l *lasting) add(p place, e entry) {
-	l.tags[p.publisher], l.unsaved[p] = append(l.tags[p.publisher], p.tag), struct{}{}
-	l.count(e, 1)
+	l.tags[p.owner()], l.unsaved[p] = append(l.tags[p.owner()], p.tag), struct{}{}
+	l.count(p.tag, e, 1)
 }
 
 func (l *lasting) drop(p place, e entry) {
-	l.tags[p.publisher] = slices.DeleteFunc(l.tags[p.publisher], func(t Tag) bool { return t == p.tag })
-	if len(l.tags[p.publisher]) == 0 {
-		delete(l.tags, p.publisher)
+	l.tags[p.owner()] = slices.DeleteFunc(l.tags[p.owner()], func(t Tag) bool { return t == p.tag })
+	if len(l.tags[p.owner()]) == 0 {
+		delete(l.tags, p.owner())
 	}
 	l.unsaved[p] = struct{}{}
-	l.count(e, -1)
+	l.count(p.tag, e, -1)
 }
 
-func (l *lasting) count(e entry, sign int) {
-	s, amount := l.stockFor(e)
+func (l *lasting) count(tag Tag, e entry, sign int) {
+	s, amount := l.stockFor(tag, e)
 	s.used += sign * amount
 	s.room.Add(e.source, sign*amount)
 }
 
 // stockFor returns the room that a record takes from, and how much.
-func (l *lasting) stockFor(e entry) (_ *stock, amount int) {
-	if len(e.sealed) <= markSealed {
+func (l *lasting) stockFor(tag Tag, e entry) (_ *stock, amount int) {
+	if len(e.sealed) <= markSealed && !isKept(tag[:]) {
 		return l.marks, 1
 	}
 	return l.larger, e.cost()
@@ -103,12 +123,16 @@ func (b *Board) makeRoomToLast(tag Tag, e *entry) bool {
 	if len(e.sealed) > MaxSealed {
 		return false
 	}
-	if own := b.lasting.tags[e.publisher]; len(own) == lastingPerPublisher && !slices.Contains(own, tag) {
+	switch own := b.lasting.tags[place{e.publisher, tag}.owner()]; {
+	case slices.Contains(own, tag):
+	case isKept(tag[:]) && len(own) == keptPerPublisher:
+		return false
+	case !isKept(tag[:]) && len(own) == lastingPerPublisher:
 		tag = own[0]
 	}
 	old := b.entryAt(place{e.publisher, tag})
-	s, growth := b.lasting.stockFor(*e)
-	if held, had := b.lasting.stockFor(old); old.sealed != nil && held == s {
+	s, growth := b.lasting.stockFor(tag, *e)
+	if held, had := b.lasting.stockFor(tag, old); old.sealed != nil && held == s {
 		growth -= had
 	}
 	if growth <= 0 {
@@ -135,9 +159,9 @@ func (b *Board) Changes() (log []byte) {
 func (b *Board) AllLasting() (log []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for publisher, tags := range b.lasting.tags {
+	for o, tags := range b.lasting.tags {
 		for _, tag := range tags {
-			log = b.appendSaved(log, place{publisher, tag})
+			log = b.appendSaved(log, place{o.publisher, tag})
 		}
 	}
 	clear(b.lasting.unsaved)

@@ -40,6 +40,27 @@ func TestLastingRecordsAreFewAndSurviveATornLog(t *testing.T) {
 	}
 }
 
+func TestKeptRecordsAreBoundedAndDisplaceNoMark(t *testing.T) {
+	now, device, relay := time.Unix(1e9, 0), ids.Device{1}, ids.Device{2}
+	mark := Lasting(Secret{}).tag(relay, now)
+	tagOf := func(i int, at time.Time) Tag { return Kept(Secret{30: byte(i >> 8), 31: byte(i)}).tag(relay, at) }
+	var board, restarted Board
+	board.File(device, 0, Filing{mark, []byte("mark")}, now)
+	for i := range keptPerPublisher + 1 {
+		if filed := board.File(device, 0, Filing{tagOf(i, now), []byte("kept")}, now); filed != (i < keptPerPublisher) {
+			t.Fatalf("record %d was filed: %t", i, filed)
+		}
+	}
+	if !board.File(device, 0, Filing{tagOf(0, now), []byte("renewed")}, now) || board.lasting.marks.used != 1 {
+		t.Error("a renewal was refused, or the marks' room holds", board.lasting.marks.used)
+	}
+	restarted.Restore(board.AllLasting(), now)
+	later := now.Add(LastingLifetime - time.Hour)
+	if found, _ := restarted.find([]Tag{mark, tagOf(0, later), tagOf(keptPerPublisher-1, later)}, later); len(found) != 3 {
+		t.Errorf("it has %q", found)
+	}
+}
+
 func TestNoOtherRecordCrowdsOutAMark(t *testing.T) {
 	now, filler := time.Unix(1e9, 0), make([]byte, MaxSealed)
 	var board Board

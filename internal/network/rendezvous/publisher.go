@@ -117,7 +117,7 @@ func (p *Publisher[R]) renew(relay R, s *shelf, now time.Time) {
 	for secret, n := range p.notes {
 		switch {
 		case !slices.Contains(n.relays, relay):
-		case !secret.lasts():
+		case !secret.lasts() || isKept(secret[:]):
 			s.owe(secret)
 		case !slices.Contains(s.unsure, secret):
 			s.unsure = append(s.unsure, secret)

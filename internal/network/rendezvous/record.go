@@ -53,7 +53,7 @@ func (s Secret) derive(purpose string, context []byte) []byte {
 
 func (s Secret) tag(relay ids.Device, at time.Time) Tag {
 	if s.lasts() {
-		return Tag(append([]byte(lastingPrefix), s.derive("tag", relay[:])...))
+		return Tag(slices.Concat(s[:len(lastingPrefix)], s.derive("tag", relay[:])))
 	}
 	// Each secret changes tags at its own moment of the week.
 	offset := int64(binary.BigEndian.Uint32(s.derive("phase", nil)))

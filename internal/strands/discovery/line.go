@@ -34,29 +34,44 @@ type Line struct {
 	Strand    ids.Strand
 	Publisher ids.Device
 	History   uint64
+	// Kept chooses the records that outlast a relay's restart and the device's silence. The fifth release knows only the others.
+	Kept bool
+}
+
+// Tips is the secret of the records that name the ends of the lines, kept or not.
+func Tips(strand ids.Strand, kept bool) [32]byte { return keptIf(kept, LastResort(strand)) }
+
+func keptIf(kept bool, secret [32]byte) [32]byte {
+	if kept {
+		return rendezvous.Kept(secret)
+	}
+	return secret
 }
 
 func (l Line) secret(number uint64, part int) [32]byte {
 	b := slices.Concat([]byte("strandline line\x00"), l.Strand[:], l.Publisher[:])
-	return sha256.Sum256(append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, l.History), number), byte(part)))
+	return keptIf(l.Kept, sha256.Sum256(append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, l.History), number), byte(part))))
 }
 
-// Read returns a council as it is filed at a relay, unchecked. It is nil if the relay lacks it or doesn't answer.
-func (l Line) Read(ctx context.Context, n Network, relay string, number uint64) *wire.Council {
+// Read returns a council as it is filed at a relay, unchecked. It is nil if the relay lacks it.
+func (l Line) Read(ctx context.Context, n Network, relay string, number uint64) (*wire.Council, error) {
 	var whole []byte
 	for part := 0; part < maxParts && len(whole) == part*rendezvous.MaxRecord; part++ {
 		var latest []byte
-		_ = n.Lookup(ctx, l.secret(number, part), []string{relay}, func(publisher ids.Device, record []byte) {
+		err := n.Lookup(ctx, l.secret(number, part), []string{relay}, func(publisher ids.Device, record []byte) {
 			if publisher == l.Publisher {
 				latest = record
 			}
 		})
+		if err != nil {
+			return nil, err
+		}
 		whole = append(whole, latest...)
 	}
 	if c := new(wire.Council); len(whole) > 0 && wire.Unmarshal(whole, c) == nil {
-		return c
+		return c, nil
 	}
-	return nil
+	return nil, nil
 }
 
 // lineRecords returns the record of last resort, and the records for every relay: that one, and a pool's councils.
@@ -76,12 +91,15 @@ func (p *Presence) lineRecords(secrets map[[32]byte]bool) (tips []byte, records 
 				break
 			}
 		}
-		line := Line{p.Strand, p.Self, council.History(c)}
 		for part, content := range slices.Collect(slices.Chunk(wire.Marshal(c), rendezvous.MaxRecord)) {
-			records[line.secret(c.GetNumber(), part)] = content
+			for _, kept := range []bool{false, true} {
+				records[Line{p.Strand, p.Self, council.History(c), kept}.secret(c.GetNumber(), part)] = content
+			}
 		}
 	}
 	tips = wire.Marshal(where)
-	records[LastResort(p.Strand)] = tips
+	if records[LastResort(p.Strand)] = tips; chain != nil {
+		records[Tips(p.Strand, true)] = tips
+	}
 	return tips, records
 }

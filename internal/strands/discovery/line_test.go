@@ -53,8 +53,10 @@ func TestAPoolsVoterFilesCouncilsOfEverySize(t *testing.T) {
 		p.Update(v)
 	}
 	for _, c := range v.Councils {
-		if read := (discovery.Line{Strand: strand, Publisher: self}).Read(t.Context(), b, "", c.GetNumber()); !proto.Equal(read, c) {
-			t.Errorf("council %d came back as %v", c.GetNumber(), read)
+		for _, kept := range []bool{false, true} {
+			if read, err := (discovery.Line{Strand: strand, Publisher: self, Kept: kept}).Read(t.Context(), b, "", c.GetNumber()); !proto.Equal(read, c) {
+				t.Errorf("council %d came back as %v, %v", c.GetNumber(), read, err)
+			}
 		}
 	}
 	if p.Withdraw(); len(b.filed) > 0 {
