@@ -535,3 +535,10 @@ Models that had made none of these changes judged them, by reading unless a row 
 |---|---|---|
 | `known-issues/pools/one-quick-relay-of-three-leads-to-a-rival.py` is deleted | `TestOneQuickRelayOfThreeLeadsToNoRival` plays it on the real transport with a virtual clock, and demands the refusal | not yet judged |
 | `TestAPoolsAddressOutlastsItsRelayOnANodeThatHasTheNewOne` becomes `TestAPoolWhoseRelayHasGoneNeedsItsNewAddress` | It demanded that an address works with none of its relays, which the rule now forbids. It demands the refusal, and that the new address works | not yet judged |
+
+### A start on a failing disk
+
+| Change | Why, and what replaces it | Verdict |
+|---|---|---|
+| `TestAPositionOutlastsAKillDuringAFailedSyncOfThePulse` moves from `store` to `replica`, and is no longer expected to fail | The replica decides what is shown. With the same faults, it demands a refusal, that another strand is read, and the commit once the disk works | not yet judged |
+| `TestAPositionOutlastsARestartWhileSyncsFailAndAPowerCut` demands a refusal while syncs fail, where it demanded the older state | The new rule. What it demands afterwards is the same | not yet judged |

@@ -43,4 +43,11 @@ We first called that a permanent limit. A second model showed that the argument 
 
 - A run whose sync of the pulse fails now writes the former pulse back, so a restart hides the commit (`TestAPositionOutlastsAFailedSyncOfThePulse`).
 - If the run is killed before that, [the machine's memory says what was told](bugs/kill-during-a-failed-sync-of-the-pulse.md), and the next start writes the former pulse back.
-- **It is open** where there is no such memory, as on any system but Linux (`TestAPositionOutlastsAKillDuringAFailedSyncOfThePulse`, which is expected to fail). The argument above holds there, unless the system has some other place that outlasts a process and not a power cut.
+- It stayed open where there is no such memory, as on any system but Linux.
+
+## Refusing instead
+
+The argument assumes that a start whose syncs fail must serve stale reads. It need not. If the pulse ends just before the log's last write, and that can't be synced, the strands whose commits it holds show nothing until it can. Other strands are read as before.
+So a start shows the commit or refuses, and never gives the state before it (`TestAPositionOutlastsAKillDuringAFailedSyncOfThePulse`).
+
+The cost is those strands' stale reads, on a disk that failed in mid-write and still fails after a restart. Giving the older state when the machine's memory says that nobody was told was left out: a start after a power cut writes that same note, so the next would believe it.

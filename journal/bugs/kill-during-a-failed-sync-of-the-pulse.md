@@ -8,7 +8,7 @@ A model found this, as it refuted [a proof that it was permanent](../synced-puls
 
 **Fix.** The node opens its slate as soon as the store has its key. If the last run's count there ends just before the log's last write, nobody has heard of that write, and it stays hidden until it has been synced again. The start writes the former pulse back, for the starts that follow.
 
-It stays open on a machine with no slate, and for a second restart on a disk that refuses that write too.
+That left machines with no slate, so such a start now [refuses those reads](../synced-pulse.md#refusing-instead).
 
 **Cost.** After a kill at that moment, a start repeats one write.
 

@@ -1,12 +1,15 @@
 package node_test
 
 import (
+	"errors"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/lab/pagecache"
 	"github.com/strandline/strandline/internal/strands/strand"
@@ -49,7 +52,10 @@ func TestAPositionOutlastsARestartWhileSyncsFailAndAPowerCut(t *testing.T) {
 				voter.stop()
 				phone.stopFailing()
 				phone.start()
-				if phone.wantCount(strand.Stale, 1); cut {
+				if _, err := phone.count(strand.Stale); !errors.Is(err, failure.CatchingUp) || !strings.Contains(err.Error(), "disk") {
+					c.Fatal("with its last write unsynced, it gave", err)
+				}
+				if cut {
 					phone.remount(cache)
 					phone.wantCount(strand.Stale, 1)
 				} else {

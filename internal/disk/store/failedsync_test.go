@@ -393,10 +393,3 @@ func TestAPositionOutlastsAKillDuringAFailedSyncIfTheMachineRemembers(t *testing
 		t.Error("the position has fallen")
 	}
 }
-
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/synced-pulse.md.
-func TestAPositionOutlastsAKillDuringAFailedSyncOfThePulse(t *testing.T) {
-	if !hidesWhatItShowed(t, true, false) {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
-	}
-}

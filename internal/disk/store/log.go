@@ -302,7 +302,8 @@ func (l *Log) Unsynced() LogMark {
 	return l.mark
 }
 
-// Showable returns the last index that may be shown while an earlier run's last write can't be made sure of, and otherwise the greatest.
+// Showable returns the last index that is sure while an earlier run's last write can't be made sure of, and otherwise the greatest.
+// If that is below the commit index, nothing may be shown: the rest is not durable, yet an earlier start may have shown it.
 func (l *Log) Showable() uint64 {
 	if last := l.node.doubted.Load(); last != nil && last.untold {
 		return l.commitBefore

@@ -185,7 +185,7 @@ type foundWrite struct {
 	// sectors are all that it touches, from an offset in the file. To write part of one, the kernel may have to read it, and fail.
 	sectors []byte
 	offset  int64
-	// untold says that the pulse ends just before it, so that nobody has heard of it. A pulse that lags further has been lost.
+	// untold says that the pulse ends just before it, so that its run told nobody of it. A pulse that lags further has been lost.
 	untold bool
 	// overstated says that the pulse has it all the same, though perhaps only in the kernel's cache.
 	overstated bool

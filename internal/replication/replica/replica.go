@@ -224,10 +224,8 @@ func (r *Replica) reload() error {
 	r.begin(next)
 	showable := r.log.Showable()
 	err := r.replay(min(commit, showable), r.sync)
-	if err == nil && showable < commit { // the rest is applied, but is shown only once the disk has it
-		shown := *r.State()
-		shown.Damaged = false
-		r.setSafe(Snapshot{&shown, r.pages.Head(), r})
+	if err == nil && showable < commit {
+		// Nothing is shown until the disk has the rest, which an earlier start may have found in the kernel's cache and shown.
 		err = r.replay(commit, func(uint64) error { return nil })
 	}
 	if err != nil {

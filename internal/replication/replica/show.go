@@ -1,6 +1,13 @@
 package replica
 
-import "context"
+import (
+	"context"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+)
+
+var errUnsynced = failure.New(failure.CatchingUp, "this device's disk has failed to sync the strand's last commit, and an older state could "+
+	"take back what was shown. Check the disk, or read remotely")
 
 // Show returns the newest snapshot that a restart is sure to reach, so that positions never move backwards.
 // It waits for the disk to make index safe, but if ctx ends first it returns what is safe already.
@@ -15,6 +22,9 @@ func (r *Replica) Show(ctx context.Context, index uint64) (Snapshot, error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.safe.Snapshot == nil && r.log.Showable() < r.State().Index {
+		return Snapshot{}, errUnsynced
+	}
 	if r.safe.Snapshot == nil || !r.State().Usable() || r.safe.Abandoned() {
 		return Snapshot{}, ErrCopying
 	}
