@@ -22,6 +22,8 @@ The device can't tell a relay that has moved from a filter, a portal or a lapsed
 
 The device moves when the scout is answered, and says goodbye only if another run answered. It also keeps the last address at which the key answered, second in its list. Without that, a wrong name and a restart of the relay would still lose it. At the end of the list, a parked domain's changing addresses could keep it from its turn.
 
+The first version had a fault, which one run in 30 of the test of true moves showed. A dial to the old address ended after the move, and led the device back for good. A stream is now dropped if its address has left the list.
+
 **Cost.** Nothing while the name is right. While it is wrong, each look-up costs four pings and a few dials, and counts as a failed relay in the metrics. A true move costs one more hello, and two round trips more.
 
 **Left.** The address is kept in memory. A device that starts while the name is wrong has only the name, and its strand's other relays.

@@ -2,6 +2,7 @@ package relayconn
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -267,5 +268,36 @@ func TestADeviceStaysAtTheIPAddressThatAnswersFirst(t *testing.T) {
 	}
 	if at := n.conn.endpoint().Addr; at.Addr() != firstIP {
 		t.Error("it has gone on to", at)
+	}
+}
+
+func TestADialThatAMoveOvertakesLeadsNobodyBack(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	acceptor, err := datagram.NewAcceptor()
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			acceptor.Accept(conn, func() error { return nil }).Serve(func([]datagram.Packet) {})
+		}
+	}()
+	old := listener.Addr().(*net.TCPAddr).AddrPort()
+	n := newNamed(false, []string{fmt.Sprint("relay.test:", old.Port())}, old.Addr())
+	n.step(t.Context())
+	answer(n.now, n.conn)
+	n.Serve = func([]datagram.Packet) {}
+	n.conn.dialStream(nil)
+	n.conn.useIPs(n.now, ipv4, []netip.AddrPort{netip.AddrPortFrom(secondIP, old.Port())}, 0)
+	answer(n.now, n.conn.scout)
+	n.Tend(n.now)
+	n.conn.reachedAt = time.Time{} // or UDP would seem to work
+	if n.work[0](t.Context())(n.now); n.conn.stream != nil {
+		n.conn.dropStream()
+		t.Error("it has a stream to the old address")
 	}
 }

@@ -191,7 +191,7 @@ func (c *Conn) dialStream(trial []byte) {
 	c.dialing = true
 	c.dials++
 	address, began, patience := c.Address(), time.Now(), task.Backoff(c.dials, timing.AwaitPeer, timing.Dial)
-	name, ips := c.name(), c.dialOrder()
+	h, name, ips := c.host, c.name(), c.dialOrder()
 	s.Go(func(ctx context.Context) func(time.Time) {
 		dialing, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
@@ -210,7 +210,9 @@ func (c *Conn) dialStream(trial []byte) {
 				c.lossyUDP.until = c.lossyUDP.notBefore
 			}
 			udpWorks := c.reachedAt.After(began) && !now.Before(c.lossyUDP.until)
-			if !c.active || udpWorks {
+			at := stream.Endpoint().Addr
+			moved := slices.Contains(ips, at) && !slices.Contains(h.ips, at) // the old copy might answer for good
+			if !c.active || udpWorks || moved {
 				stream.Close()
 				return
 			}
