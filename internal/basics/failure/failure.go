@@ -54,7 +54,7 @@ type Error struct {
 	Statement int
 	// RetryAfter, if set on an overloaded error, is how long to wait before trying again.
 	RetryAfter time.Duration
-	// CommittedAt, if set on a spent error, is the position at which a transaction committed under the key.
+	// CommittedAt, if set, is the position at which a transaction committed under the idempotency key, which is spent or was another's.
 	CommittedAt uint64
 
 	overtakenAt uint64

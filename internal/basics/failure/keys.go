@@ -2,16 +2,17 @@ package failure
 
 import (
 	"errors"
-	"fmt"
 )
 
 // KeyUsed refuses a transaction whose idempotency key has another's outcome.
 func KeyUsed(committed bool, position uint64) *Error {
-	outcome := "was rejected"
-	if committed {
-		outcome = fmt.Sprintf("committed at position %d", position)
+	const used = "this idempotency key was already used for a different transaction, or for one that read other answers, which "
+	if !committed {
+		return New(Invalid, used+"was rejected")
 	}
-	return New(Invalid, "this idempotency key was already used for a different transaction, or for one that read other answers, which %s", outcome)
+	e := New(Invalid, used+"committed at position %d", position)
+	e.CommittedAt = position
+	return e
 }
 
 // OfOneAttempt words the failure of an attempt that couldn't ask for its idempotency key's outcome.

@@ -29,6 +29,11 @@ func formOf(outcome []byte, rowID int64) form {
 
 func (f form) isLarge() bool { return f == "" }
 
+// MaxStub is the size of an outcome that holds nothing worth erasing.
+const MaxStub = 6
+
+func (f form) isStub() bool { return !f.isLarge() && len(f) <= 1+MaxStub && !f.hasRowID() }
+
 func (f form) hasRowID() bool {
 	length, n := binary.Uvarint([]byte(f[:min(len(f), binary.MaxVarintLen16)]))
 	return n+int(length) < len(f)

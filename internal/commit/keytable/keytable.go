@@ -125,7 +125,7 @@ type Slot struct {
 	Taken bool
 }
 
-// Find returns the slot of a member's key. An entry is found until it has been dropped, which is some time after it expires.
+// Find returns the slot of a member's key. An entry is found until it has been dropped.
 func Find(s programs.System, member, key string) (*Slot, error) { return placeOf(member, key).find(s) }
 
 func (p place) find(s programs.System) (slot *Slot, err error) {
@@ -165,15 +165,10 @@ func (r *record) entry(s programs.System) (e Entry, err error) {
 	return e, err
 }
 
-// Fill gives a slot an entry, in place of any that it had. That is kept for at least life after latest. Entries that had expired by earliest may be dropped.
+// Fill gives a slot an entry, in place of any that it had. That expires no sooner than a life after from. It tidies a few pages too.
 // After an error, the caller must undo s.
-func (slot *Slot) Fill(s programs.System, e Entry, earliest, latest time.Time, life time.Duration) error {
-	t := tidier{System: s, now: seconds(earliest), overdue: seconds(earliest.Add(-life / 4))}
-	return slot.fill(t, e, roundedExpiry(latest, life))
-}
-
-func (slot *Slot) fill(t tidier, e Entry, expires uint64) error {
-	s := t.System
+func (slot *Slot) Fill(s programs.System, e Entry, from time.Time, life time.Duration, tidying Tidying) error {
+	t, expires := newTidier(s, tidying), roundedExpiry(from, life)
 	defer pages.Recycle(slot.buffer)
 	slot.buffer = nil
 	r := record{place: slot.place, digest: e.Digest, form: formOf(e.Outcome, e.RowID)}
@@ -190,7 +185,7 @@ func (slot *Slot) fill(t tidier, e Entry, expires uint64) error {
 		}
 	}
 	var err error
-	if slot.Taken || slot.page.hasExpired(t.overdue) || !slot.page.insert(slot.index, r) {
+	if slot.Taken || t.isDue(&slot.page) || !slot.page.insert(slot.index, r) {
 		err = t.rewrite(slot.row, r)
 	} else if !s.TryOverwrite(table, slot.row.id, slot.row.data) {
 		err = s.Exec(updatePage, slot.row.data, slot.row.id)
@@ -201,9 +196,11 @@ func (slot *Slot) fill(t tidier, e Entry, expires uint64) error {
 	return t.sweep(slot.name)
 }
 
-// roundedExpiry is late by less than a 32nd of the life, so that one byte tells a page's expiries apart.
+// ExpirySteps says that an expiry is late by less than a 32nd of the life, so that one byte tells apart those of a few lives.
+const ExpirySteps = 32
+
 func roundedExpiry(from time.Time, life time.Duration) uint64 {
-	step := uint64(1) << bits.Len64(uint64(life/time.Second)/64)
+	step := uint64(1) << bits.Len64(uint64(life/time.Second)/(2*ExpirySteps))
 	return (seconds(from.Add(life))/step + 1) * step
 }
 

@@ -22,6 +22,8 @@ type rig struct {
 	testing.TB
 	*engine.Writer
 	now time.Time
+	// keepsKeys says that a key is erased when it expires, and not dropped.
+	keepsKeys bool
 }
 
 func newRig(t testing.TB) *rig {
@@ -32,7 +34,7 @@ func newRig(t testing.TB) *rig {
 		t.Fatal(err)
 	}
 	t.Cleanup(w.Close)
-	r := &rig{t, w, time.Unix(1_800_000_000, 0)}
+	r := &rig{TB: t, Writer: w, now: time.Unix(1_800_000_000, 0)}
 	r.do(Create)
 	return r
 }
@@ -44,6 +46,16 @@ func (r *rig) do(fn func(programs.System) error) {
 	}
 }
 
+var stub = []byte("gone")
+
+func (r *rig) tidying(life time.Duration) Tidying {
+	t := Tidying{EraseBy: r.now, Overdue: r.now.Add(-life / 4), Erase: func([]byte) ([]byte, error) { return stub, nil }}
+	if !r.keepsKeys {
+		t.DropBy = r.now
+	}
+	return t
+}
+
 func (r *rig) add(member, key string, e Entry, life time.Duration) {
 	r.do(func(s programs.System) error {
 		slot, err := Find(s, member, key)
@@ -52,7 +64,7 @@ func (r *rig) add(member, key string, e Entry, life time.Duration) {
 		} else if slot.Taken {
 			return fmt.Errorf("the new key %s of %s is taken", key, member)
 		}
-		return slot.Fill(s, e, r.now, r.now, life)
+		return slot.Fill(s, e, r.now, life, r.tidying(life))
 	})
 }
 
@@ -144,6 +156,70 @@ func TestAKeyTakesUnder28Bytes(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAKeyOutlastsItsOutcome(t *testing.T) {
+	const perMonth, months = 2000, 12
+	r, random := newRig(t), rand.New(rand.NewPCG(1, 0))
+	r.keepsKeys = true
+	empty, entries := r.bytesInUse(), map[int]Entry{}
+	for n := range perMonth * months {
+		r.now = r.now.Add(month / perMonth)
+		if entries[n] = payment(n); n%500 == 0 {
+			entries[n] = Entry{Digest: 1, Position: payment(n).Position, Outcome: make([]byte, 5000)}
+		}
+		r.add(memberID(n%20), fmt.Sprint(n), entries[n], month)
+	}
+	each := float64(r.bytesInUse()-empty) / (perMonth * months)
+	if t.Logf("%.1f bytes a key", each); each > 28 {
+		t.Fail()
+	}
+	for range 4000 {
+		n := random.IntN(perMonth * months)
+		got, found := r.find(memberID(n%20), fmt.Sprint(n))
+		age, want := float64(perMonth*months-n)/perMonth, entries[n]
+		isErased := bytes.Equal(got.Outcome, stub)
+		if !found || got.Position != want.Position || got.Digest != want.Digest || age < 1 && !bytes.Equal(got.Outcome, want.Outcome) || age > 2 && !isErased {
+			t.Fatalf("after %.1f lives, %+v is %+v, %v", age, want, got, found)
+		}
+	}
+}
+
+func TestAPassGivesBackAllRoomInSmallSteps(t *testing.T) {
+	r := newRig(t)
+	r.keepsKeys = true
+	for n := range 30_000 {
+		e, life := payment(n), time.Hour
+		if n%100 == 0 {
+			life = month
+		} else if n%1000 == 1 {
+			e.Outcome = make([]byte, 256<<10)
+		}
+		r.add(memberID(n%7), fmt.Sprint(n), e, life)
+	}
+	r.now, r.keepsKeys = r.now.Add(2*time.Hour), false
+	for at := []byte{0}; at != nil; {
+		before := r.bytesInUse()
+		r.do(func(s programs.System) (err error) {
+			at, err = Tidy(s, at, r.tidying(time.Hour))
+			return err
+		})
+		if freed := before - r.bytesInUse(); freed > 2<<20 {
+			t.Fatalf("one step freed %d bytes", freed)
+		}
+	}
+	for n := range 30_000 {
+		if _, found := r.find(memberID(n%7), fmt.Sprint(n)); found != (n%100 == 0) {
+			t.Fatalf("key %d: found is %v", n, found)
+		}
+	}
+	r.do(func(s programs.System) error {
+		size, err := Bytes(s)
+		if size < 300*fixedBytes || size > 40<<10 {
+			t.Errorf("300 keys take %d bytes", size)
+		}
+		return err
+	})
 }
 
 func TestABurstIsDroppedThoughItsMemberNeverWritesAgain(t *testing.T) {

@@ -59,6 +59,12 @@ func (c column) expand(stored uint64) uint64 {
 	return c.low + ((stored-c.low>>c.shift)&c.mask())<<c.shift
 }
 
+func (c column) read(b []byte) uint64 {
+	var stored [8]byte
+	copy(stored[:c.width], b)
+	return c.expand(binary.LittleEndian.Uint64(stored[:]))
+}
+
 // appendRecord encodes a record, whose form has a tag.
 func appendRecord(b []byte, columns *[numberCount]column, r *record, tag byte) []byte {
 	b = append(binary.BigEndian.AppendUint32(append(b, r.name[:]...), uint32(r.digest)), tag)
@@ -166,9 +172,7 @@ func (p *page) record(member string, index int) (record, error) {
 	}
 	b = b[fixedBytes:]
 	for i, c := range p.columns {
-		var stored [8]byte
-		b = b[copy(stored[:c.width], b):]
-		r.numbers[i] = c.expand(binary.LittleEndian.Uint64(stored[:]))
+		r.numbers[i], b = c.read(b), b[c.width:]
 	}
 	return r, nil
 }
@@ -189,7 +193,26 @@ func unpack(records []record, data []byte) ([]record, error) {
 	return records, err
 }
 
-func (p *page) hasExpired(now uint64) bool { return len(p.records) > 0 && p.columns[expiry].low <= now }
+// hasExpired reports whether a key had expired by a time.
+func (p *page) hasExpired(by uint64) bool { return len(p.records) > 0 && p.columns[expiry].low <= by }
+
+// hasUnerased reports whether such a key still has more than a stub.
+func (p *page) hasUnerased(by uint64) bool {
+	if !p.hasExpired(by) {
+		return false
+	}
+	var isStub [256]bool
+	for i, f := range p.forms {
+		isStub[p.tags[i]] = f.isStub()
+	}
+	expiries := p.columns[expiry]
+	for b := p.records; len(b) > 0; b = b[p.recordSize:] {
+		if !isStub[b[fixedBytes-1]] && expiries.read(b[p.recordSize-expiries.width:]) <= by {
+			return true
+		}
+	}
+	return false
+}
 
 // insert adds a record to the data in place, and reports false if that needs more room or another header.
 // The view can't be used afterwards.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/strandline/strandline/internal/sql/programs"
 )
@@ -15,10 +16,10 @@ const (
 	packedBytes = pageBytes * 97 / 100
 	sparseBytes = pageBytes * 70 / 100
 
-	// One new key in sweepEvery also has some other page rid of its expired keys, since its member may never write again.
-	// It goes on, for up to maxSweeps pages, while it finds any.
+	// One new key in sweepEvery also has some other page tidied, since its member may never write again.
+	// It goes on, for up to maxSweeps pages, while they need it.
 	sweepEvery, maxSweeps = 16, 4
-	// maxFreedBytes bounds the large outcomes that one new key drops, since their pages are overwritten in its entry.
+	// maxFreedBytes bounds the large outcomes that one new key erases or drops, since their pages are overwritten in its entry.
 	// A few pages of keys may have a gigabyte of them.
 	maxFreedBytes = 1 << 20
 
@@ -28,14 +29,62 @@ const (
 		(SELECT min(id) FROM strand_private_key_pages WHERE id > 0) AS low, (SELECT max(id) FROM strand_private_key_pages) AS high)) ORDER BY id LIMIT 1`
 )
 
-// tidier rewrites pages, and leaves out the keys that have expired by now.
+// Tidying says what a page loses when it is rewritten.
+type Tidying struct {
+	// Keys that had expired by DropBy go.
+	DropBy time.Time
+	// The outcomes of those that had by EraseBy become what Erase makes of them, which takes at most [MaxStub] bytes.
+	// A page is rewritten only for that if it has one which had expired by Overdue. Most fill up sooner.
+	EraseBy, Overdue time.Time
+	Erase            func(outcome []byte) ([]byte, error)
+}
+
+// tidier rewrites pages.
 type tidier struct {
 	programs.System
-	now uint64
-	// A page is rewritten only for that if it has a key which had expired by overdue. Most fill up sooner.
-	overdue uint64
-	// freed counts the bytes of the large outcomes that it has dropped.
+	dropBy, eraseBy, overdue uint64
+	erase                    func([]byte) ([]byte, error)
+	// stubs has those of the forms that it has erased.
+	stubs map[form]form
+	// freed counts the bytes of the large outcomes that it has deleted.
 	freed int
+}
+
+func newTidier(s programs.System, t Tidying) tidier {
+	return tidier{System: s, dropBy: seconds(t.DropBy), eraseBy: seconds(t.EraseBy), overdue: seconds(t.Overdue), erase: t.Erase}
+}
+
+func (t *tidier) isDue(p *page) bool { return p.hasExpired(t.dropBy) || p.hasUnerased(t.overdue) }
+
+// pagesPerStep keeps a step of [Tidy] to a few milliseconds.
+const pagesPerStep = 32
+
+// Tidy tidies a few pages, from the one that holds a place on. It returns where to go on, or nil after the last.
+// A single zero is the first place. After an error, the caller must undo s.
+func Tidy(s programs.System, from []byte, tidying Tidying) ([]byte, error) {
+	t := newTidier(s, tidying)
+	for range pagesPerStep {
+		at, err := queryOne(s, selectPage, from)
+		if err != nil {
+			return nil, err
+		}
+		p, err := parse(at.data)
+		if err != nil {
+			return nil, err
+		}
+		if t.isDue(&p) { // it may then hold other keys, so it is looked at again
+			if err := t.rewrite(at); err != nil || t.freed >= maxFreedBytes {
+				return from, err
+			}
+			continue
+		}
+		next, err := query(s, selectAfter, at.first, int64(1))
+		if len(next) == 0 || err != nil {
+			return nil, err
+		}
+		from = next[0].first
+	}
+	return from, nil
 }
 
 // scratch holds the records of the pages that are being rewritten.
@@ -53,7 +102,7 @@ func (t *tidier) sweep(random [nameBytes]byte) error {
 		if err != nil {
 			return err
 		}
-		if p, err := parse(at.data); !p.hasExpired(t.overdue) {
+		if p, err := parse(at.data); err != nil || !t.isDue(&p) {
 			return err
 		}
 		if err := t.rewrite(at); err != nil {
@@ -77,7 +126,7 @@ func (t *tidier) rewrite(at row, added ...record) (err error) {
 			s.own = slices.Insert(s.own, i, r)
 		}
 	}
-	if s.own, err = t.dropExpired(s.own, 0); err != nil {
+	if s.own, err = t.tidy(s.own, 0); err != nil {
 		return err
 	}
 	if count, size := fitting(s.own, pageBytes); count == len(s.own) && size >= sparseBytes {
@@ -92,43 +141,82 @@ func (t *tidier) rewrite(at row, added ...record) (err error) {
 		return err
 	}
 	slices.Reverse(before)
-	if s.all, err = t.unexpired(s.all[:0], before...); err != nil {
+	if s.all, err = t.tidied(s.all[:0], before...); err != nil {
 		return err
 	}
-	if s.all, err = t.unexpired(append(s.all, s.own...), after...); err != nil {
+	if s.all, err = t.tidied(append(s.all, s.own...), after...); err != nil {
 		return err
 	}
 	return t.replace(slices.Concat(before, []row{at}, after), divide(s.all))
 }
 
-// unexpired appends the records of pages that are about to be rewritten.
-func (t *tidier) unexpired(records []record, pages ...row) (_ []record, err error) {
+// tidied appends the records of pages that are about to be rewritten.
+func (t *tidier) tidied(records []record, pages ...row) (_ []record, err error) {
 	kept := len(records)
 	for _, p := range pages {
 		if records, err = unpack(records, p.data); err != nil {
 			return nil, err
 		}
 	}
-	return t.dropExpired(records, kept)
+	return t.tidy(records, kept)
 }
 
-// dropExpired passes over the first so many records. It deletes the large outcomes of those that it drops.
-func (t *tidier) dropExpired(records []record, kept int) ([]record, error) {
+// tidy drops and erases, but passes over the first so many records.
+func (t *tidier) tidy(records []record, kept int) ([]record, error) {
 	for _, r := range records[kept:] {
-		if r.numbers[expiry] > t.now || (r.form.isLarge() && t.freed >= maxFreedBytes) {
-			records[kept] = r
-			kept++
-		} else if r.form.isLarge() {
-			dropped, err := query(t.System, deleteLarge, r.largeName())
-			if err != nil {
-				return nil, err
+		var err error
+		switch isDropped := r.numbers[expiry] <= t.dropBy; {
+		case r.form.isLarge() && t.freed >= maxFreedBytes:
+		case isDropped:
+			if _, err = t.takeOutcome(&r); err == nil {
+				continue
 			}
-			for _, large := range dropped {
-				t.freed += len(large.data)
-			}
+		case r.numbers[expiry] <= t.eraseBy && !r.form.isStub():
+			r.form, err = t.stubOf(&r)
 		}
+		if err != nil {
+			return nil, err
+		}
+		records[kept] = r
+		kept++
 	}
 	return records[:kept], nil
+}
+
+// takeOutcome deletes a record's outcome if that is large, and returns it if so.
+func (t *tidier) takeOutcome(r *record) ([]byte, error) {
+	if !r.form.isLarge() {
+		return nil, nil
+	}
+	large, err := queryOne(t.System, deleteLarge, r.largeName())
+	t.freed += len(large.data)
+	return large.data, err
+}
+
+func (t *tidier) stubOf(r *record) (form, error) {
+	if stub, known := t.stubs[r.form]; known {
+		return stub, nil
+	}
+	outcome, err := t.takeOutcome(r)
+	if !r.form.isLarge() {
+		outcome, err = r.form.fill(r.rowID())
+	}
+	if err == nil {
+		outcome, err = t.erase(outcome)
+	}
+	stub := formOf(outcome, 0)
+	switch {
+	case err != nil:
+		return "", err
+	case !stub.isStub():
+		panic("keytable: an erased outcome is too large")
+	case r.form.isLarge():
+	case t.stubs == nil:
+		t.stubs = map[form]form{r.form: stub}
+	default:
+		t.stubs[r.form] = stub
+	}
+	return stub, nil
 }
 
 // divide shares records out evenly among as few pages as leave some room in each. There is at least one.

@@ -32,7 +32,13 @@ func Upholds(v, earlier *wire.Verdict) bool {
 	if now == nil || before == nil {
 		return now == before && v.GetPosition() == 0
 	}
-	return now.GetMessage() == ReasonForgotten || proto.Equal(Brief(now), Brief(before))
+	// Levels below 4 kept neither the reason nor the commit that it names.
+	untyped := func(f *wire.Failure) *wire.Failure {
+		f = proto.CloneOf(Brief(f))
+		f.Reason, f.CommittedAt = wire.Reason_REASON_UNSTATED, 0
+		return f
+	}
+	return now.Why() == wire.Reason_REASON_CONFIRMED || proto.Equal(untyped(now), untyped(before))
 }
 
 // Brief shortens a failure for storage. Conflicts are many and seldom asked for again, so they keep only their statement's number.
@@ -49,9 +55,6 @@ func Brief(f *wire.Failure) *wire.Failure {
 
 // maxReason bounds the text of a rejection that is stored.
 const maxReason = 512
-
-// ReasonForgotten stands for a rejection that its device has confirmed hearing on this history.
-const ReasonForgotten = "the transaction did not commit, and now never will"
 
 // MaxWindow bounds how far an incarnation's transactions may run ahead of its oldest unanswered one.
 const MaxWindow = 8192

@@ -41,7 +41,7 @@ func newSoleLeader(tb testing.TB) *soleLeader {
 	tb.Cleanup(turns.Close)
 	l.options = Options{
 		NewTask: turns.NewTask,
-		Level:   level.SmallKeys, Term: 2, Pool: engine.NewPool(""), Cores: new(Cores), Intake: new(Intake), Oversized: new(Oversized),
+		Level:   level.Latest, Term: 2, Pool: engine.NewPool(""), Cores: new(Cores), Intake: new(Intake), Oversized: new(Oversized),
 		Room: ampleRoom{}, Disks: ampleRoom{}, Transients: ampleRoom{}, Credits: ampleRoom{}, Unasked: ampleRoom{},
 		Logger: slog.New(slog.DiscardHandler), Abandon: func() {},
 		Now: func() (earliest, latest time.Time) { return time.Now(), time.Now() },

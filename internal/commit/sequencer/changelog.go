@@ -3,6 +3,7 @@ package sequencer
 import (
 	"errors"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
@@ -21,24 +22,24 @@ func (h *head) beginRecord() {
 	}
 }
 
-// judgeOnRecord is findVerdict, and notes the author of any commit.
-func (h *head) judgeOnRecord(j *job) error {
+// onRecord does work that may make one commit, and notes its author. The program, if any, is what it runs.
+func (h *head) onRecord(author ids.Device, program []byte, work func() error) error {
 	b, position := h.open, h.position
 	if b == nil || !b.recorded {
-		return h.findVerdict(j)
+		return work()
 	}
 	if b.stepIsTaken {
 		b.stepIsTaken = false
 		h.writer.BeginStep()
 	}
-	err := h.findVerdict(j)
+	err := work()
 	if b.stepIsTaken = h.position != position; b.stepIsTaken {
 		written := h.writer.Footprint()
-		if claim, isUndo := programs.Undoes(j.tx.GetProgram()).Claimed(); isUndo { // it may have set whole rows aside to write only these
+		if claim, isUndo := programs.Undoes(program).Claimed(); isUndo { // it may have set whole rows aside to write only these
 			written = claim.EncodeWithin(engine.MaxRecordedBytes)
 		}
 		b.authors = append(b.authors, &changelogpb.Step{
-			Device: j.from[:], Member: h.roster.Devices[j.from].Member, Restores: h.roster.Restores.Latest() == h.position,
+			Device: author[:], Member: h.roster.Devices[author].Member, Restores: h.roster.Restores.Latest() == h.position,
 			Footprint: written,
 		})
 		h.footprints.note(footprint{h.position, b.now, written})

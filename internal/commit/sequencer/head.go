@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io/fs"
 	mathrand "math/rand/v2"
-	"strings"
 	"syscall"
 	"time"
 
@@ -15,11 +14,11 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/commit/ledger"
 	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/wire"
-	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/migration"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -64,8 +63,6 @@ type head struct {
 	stillness  stillness
 	footprints footprints
 	continuity continuity
-	// datedHistory is the first, or one that is known to have its [firstKeyRow].
-	datedHistory uint64
 
 	round   round
 	open    *batch
@@ -231,7 +228,7 @@ var errNoVerdict = errors.New("the program has no verdict yet")
 // judge gives a job its verdict, or refuses it. It fails only if the head can't be used any more. Devices send a
 // transaction until it is answered, so if one could end the tenure it would end every other too.
 func (h *head) judge(j *job) error {
-	err := h.judgeOnRecord(j)
+	err := h.onRecord(j.from, j.tx.GetProgram(), func() error { return h.findVerdict(j) })
 	if err == nil || j.committed || isDiskFault(err) {
 		return err
 	}
@@ -285,23 +282,17 @@ func (h *head) findVerdict(j *job) error {
 	switch {
 	case err != nil:
 		return err
-	case verdict.GetFailure().GetMessage() == reasonPassedOver:
-		var outcome *wire.Verdict
-		outcome, err = h.outcomeElsewhere(j, member, denial)
-		verdict = cmp.Or(outcome, verdict)
-	case verdict.GetFailure().Is(failure.NoQuorum) && j.tx.GetCancel() && j.tx.GetKey() != "" && denial == nil: // a repeat may have committed since
-		var outcome *wire.Verdict
-		if outcome, err = h.memory.recallKeyFor(member, j); outcome.GetOfKey() {
-			verdict = outcome
-		}
+	case verdict != nil && denial != nil:
+		verdict, err = h.recall(j, verdict, &ledger.Denial{Cause: denial}, member)
 	case verdict != nil:
+		verdict, err = h.recall(j, verdict, nil, member)
 	case denial != nil:
 		return h.deny(j, denial)
 	case h.refuseIfShut(j):
 		return nil
 	case j.tx.GetQuestion() != nil:
 		// Its device forgets it whatever the answer, so it leaves no trace.
-		verdict, err = h.answerQuestion(member, j)
+		verdict, err = h.recall(j, nil, nil, member)
 		h.open.uncertain = true
 	default:
 		var lacking error
@@ -312,12 +303,12 @@ func (h *head) findVerdict(j *job) error {
 			h.refuse(reason, j)
 			return nil
 		}
-		verdict, err = h.runUnlessCarried(j, programs.Env{Device: j.from, Member: member, Caps: allowed})
+		verdict, err = h.runOnce(j, programs.Env{Device: j.from, Member: member, Caps: allowed})
 		if errors.Is(err, errNoVerdict) {
 			return nil
 		}
-		if err == nil && j.committed && j.submit.GetOrdered() {
-			err = h.memory.noteQueuedCommit(j, verdict.GetPosition(), session.share)
+		if err == nil && j.submit.GetOrdered() {
+			err = h.memory.noteQueued(j, verdict.GetPosition(), session.share)
 		}
 		if err == nil {
 			err = h.memory.record(session, j, verdict)
@@ -326,51 +317,13 @@ func (h *head) findVerdict(j *job) error {
 	return h.answer(j, verdict, err)
 }
 
-// deny answers a removed device. Its write may have committed under its key, and it would pay again if it weren't told.
-// Nothing else that happened after its removal is its business.
-func (h *head) deny(j *job, denial error) error {
-	device := h.roster.Devices[j.from]
-	h.open.uncertain = h.open.uncertain || !h.Replica.State().Removed(j.from)
-	verdict, err := h.broughtBack(j)
-	if err != nil {
-		return err
-	}
-	verdict = cmp.Or(verdict, &wire.Verdict{Failure: wire.FailureOf(denial)})
-	// A device's former member is known only by its own word, so it must know the whole write as well as the key.
-	if former := j.tx.GetMember(); j.tx.GetKey() != "" && (former == "" || standsFor(j.tx) != withdrawn) {
-		first, err := h.memory.recallKeyFor(cmp.Or(former, device.Member), j)
-		switch {
-		case err != nil:
-			return err
-		case former == "" && first.GetFailure().Is(failure.Invalid): // the key is another transaction's, which may be the same payment
-			outcome, err := h.memory.recallKey(device.Member, &wire.Transaction{Key: j.tx.GetKey()})
-			if err != nil || outcome != nil && outcome.GetFailure() == nil {
-				return h.answer(j, first, err)
-			}
-		case first == nil || first.GetFailure() != nil:
-		case former == "" && device.Removed && first.GetPosition() < device.Since:
-			return h.answer(j, first, nil)
-		default:
-			verdict = &wire.Verdict{Position: first.GetPosition(), ResultsLost: first.GetResultsLost() || first.GetResults() != nil, OfKey: true}
-			verdict.FailedPart = first.GetFailedPart()
-			if err := h.markUndone(j, verdict); err != nil {
-				return err
-			}
-		}
-	}
-	if err := h.doubtIfAnothers(j, verdict); err != nil {
-		return err
-	}
-	h.hand(j, verdict)
-	return nil
-}
-
 // answer hands a verdict on with its results, unless there was an error.
 func (h *head) answer(j *job, verdict *wire.Verdict, err error) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(h.markUndone(j, verdict), h.doubtIfAnothers(j, verdict)); err != nil {
+	h.markUndone(j, verdict)
+	if err := h.doubtIfAnothers(j, verdict); err != nil {
 		return err
 	}
 	if j.submit.GetOrdered() && j.tx.GetCancel() {
@@ -409,80 +362,21 @@ func rejection(code failure.Code, message string) *wire.Verdict {
 	return &wire.Verdict{Failure: &wire.Failure{Code: string(code), Message: message}}
 }
 
-// endUnrun returns the verdict of a cancellation that has found none.
-func endUnrun(j *job) *wire.Verdict {
-	switch cause := j.tx.GetCause(); {
-	case cause == wire.Cause_CAUSE_DAMAGE:
-		return rejection(failure.Rejected, "damage to this device's disk, or its return to a backup, took the write before it had committed; make it again")
-	case cause == wire.Cause_CAUSE_REMOVAL:
-		return rejection(failure.Rejected, "this device had been told of its removal, so it did not send the write")
-	case j.submit.GetOrdered():
-		return rejection(failure.Rejected, "cancelled")
-	}
-	return rejection(failure.NoQuorum, "the transaction never reached a quorum, and now never will")
-}
-
-// runOnce ends a transaction that has no verdict yet: with its idempotency key's, or else with one that becomes the key's.
-func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
-	tx := j.tx
-	if len(wire.RequestKey(tx.GetKey())) > wire.MaxKey {
-		return &wire.Verdict{Failure: wire.FailureOf(wire.CheckKey(tx.GetKey()))}, nil
-	}
-	if tx.GetKey() != "" {
-		verdict, err := h.recallDevicesKey(env.Member, j)
-		if verdict != nil || err != nil {
-			return verdict, err
-		}
-	}
-	outOfTurn, err := h.memory.isOutOfTurn(j)
-	if err != nil {
-		return nil, err
-	}
-	var verdict *wire.Verdict
-	expired := tx.GetExpiresMs() != 0 && h.open.now.UnixMilli() > tx.GetExpiresMs()
-	outwaited, err := h.hasOutwaitedKeys(tx)
-	if err != nil {
-		return nil, err
-	}
-	unrun := tx.GetCancel() || j.cancelled || expired || outwaited || outOfTurn || isWithdrawal(tx)
-	err = h.measureFullness(j, unrun || env.Caps.Has(caps.Admin))
-	switch {
-	case err != nil:
-	case unrun && j.fullness == brimful:
-		return h.refuseForRoom(j)
-	case tx.GetCancel() && (!j.submit.GetOrdered() || tx.GetCause() != wire.Cause_CAUSE_UNWANTED):
-		return endUnrun(j), nil // nobody has given the write up, so it may be made again under its key
-	case tx.GetCancel(), j.cancelled:
-		h.giveRoomBack(j)
-		verdict = endUnrun(j)
-	case expired:
-		verdict = rejection(failure.Rejected, "expired before it could be sent")
-	case outwaited:
-		verdict = rejection(failure.Rejected, reasonOutwaited)
-	case outOfTurn:
-		verdict = rejection(failure.Rejected, reasonOutOfTurn)
-	case isWithdrawal(tx):
-		verdict, err = h.memory.withdraw(env.Member, tx)
-	case h.mayHaveExpired(tx):
+// run runs a transaction that the ledger has found to be new.
+func (h *head) run(j *job, env programs.Env) (*wire.Verdict, error) {
+	if h.mayHaveExpired(j.tx) {
 		h.giveRoomBack(j)
 		h.refuse(errMayHaveExpired, j)
 		return nil, errNoVerdict
-	case tx.GetOp() != nil:
-		verdict, err = h.runOp(j)
-	default:
-		if verdict, err = h.runProgram(j, env); verdict.GetFailure() != nil {
-			verdict.Position = cmp.Or(verdict.GetPosition(), h.position)
-		}
-		h.stillness.note(j, verdict)
 	}
-	if err == nil && tx.GetKey() != "" && !leavesKeyFree(tx, verdict.GetFailure()) {
-		err = h.recordKey(env.Member, j, verdict)
-		// Nobody repeats an automatic key but its own device, which asks a new history again.
-		h.open.endsKeys = h.open.endsKeys || verdict.GetFailure() != nil && !strings.HasPrefix(tx.GetKey(), wire.AutomaticKey)
+	if j.tx.GetOp() != nil {
+		return h.runOp(j)
 	}
-	if err == nil && isWithdrawal(tx) {
-		return h.memory.unlessUnproved(tx, verdict)
+	verdict, err := h.runProgram(j, env)
+	if verdict.GetFailure() != nil {
+		verdict.Position = cmp.Or(verdict.GetPosition(), h.position)
 	}
+	h.stillness.note(j, verdict)
 	return verdict, err
 }
 
@@ -585,7 +479,12 @@ func (h *head) runOp(j *job) (*wire.Verdict, error) {
 	}
 	if h.open.uncertain = true; err == nil {
 		j.committed = true
-		h.changeRoster(done)
+		forgets := done.Roster.Forgettings.Horizon() != h.roster.Forgettings.Horizon()
+		if h.changeRoster(done); forgets {
+			if err := h.beginKeySweep(); err != nil {
+				return nil, err
+			}
+		}
 		if err := h.lapseInvitations(latest); err != nil { // which starts timing a new one
 			return nil, err
 		}

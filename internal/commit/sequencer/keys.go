@@ -2,162 +2,187 @@ package sequencer
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
-	"github.com/strandline/strandline/internal/commit/protocol"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/commit/ledger"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-// A member's idempotency key has one outcome, which every way of ending a transaction asks for. The outcome is stored in
-// the log entry that holds its transaction, and nothing runs under a key that has one. So at most one transaction commits under it.
+// The leader gathers the facts of a write, and does what [ledger.Decide] says.
 
-const (
-	// maxSurvived bounds the failed statements of one commit that are remembered.
-	maxSurvived = 16
-
-	reasonWithdrawn = "no transaction had committed under this key when it was withdrawn, and now none will"
-	reasonOutwaited = "it waited in the outbox for about as long as keys last, for all that its device can tell, so it was not run: " +
-		"the strand may have forgotten an earlier attempt under its key, or a withdrawal"
-)
-
-// withdrawn is the digest of a withdrawal, which has no program.
-var withdrawn = digest(nil)
-
-// isWithdrawal reports whether a transaction only asks for its key's verdict, and makes that a rejection if there is none.
-func isWithdrawal(tx *wire.Transaction) bool {
-	return tx.GetKey() != "" && !tx.RunsNothing() && len(tx.GetProgram()) == 0 && tx.GetOp() == nil
+// records are what a state has that bears on whether a write has happened.
+type records struct {
+	book   *ledger.Book
+	roster *roster.Roster
+	now    time.Time
 }
 
-// withdraw returns the verdict of a withdrawal whose key is free. The asker may be late, so a commit that has expired is named.
-func (m *memory) withdraw(member string, tx *wire.Transaction) (*wire.Verdict, error) {
-	rows, _, err := m.keyRows(member, tx.GetKey(), time.Time{})
-	if len(rows) == 0 || rows[0].GetFailure() != nil {
-		return rejection(failure.Rejected, reasonWithdrawn), err
+// complete adds them to the facts of a transaction that a device sends as a member.
+func (r *records) complete(s programs.System, f *ledger.Facts, device ids.Device, member string, tx *wire.Transaction) (err error) {
+	f.Now, f.Forgettings = r.now, r.roster.Forgettings
+	f.OfAnotherMember = tx.GetQueuedBy() != "" && tx.GetQueuedBy() != member
+	f.Expired = tx.GetExpiresMs() != 0 && r.now.UnixMilli() > tx.GetExpiresMs()
+	if f.BroughtBackBy, err = r.broughtBackBy(s, tx, f.MadeAfter); err != nil || !f.Keyed {
+		return err
 	}
-	return rejection(failure.Rejected, fmt.Sprintf("a transaction committed under this key at position %d, but the key had expired when it was withdrawn. "+
-		"None has committed since, and now none will", rows[0].GetPosition())), err
-}
-
-// standsFor returns the key digest of a transaction, or of the one that a cancellation or question is about.
-func standsFor(tx *wire.Transaction) uint64 {
-	if tx.RunsNothing() {
-		return tx.GetDigest()
+	if f.Key, err = r.book.Find(s, member, tx, r.now); err == nil && len(f.Key.Rows) == 0 && len(r.roster.Restores) > 0 {
+		f.Key.Rows, err = r.formerRows(s, device, tx)
 	}
-	return protocol.KeyDigest(tx)
+	return err
 }
 
-// inTransit is longer than a transaction takes from its caller to its verdict, behind a migration too.
-const inTransit = 3 * time.Minute
-
-// madeAt returns a time by which a transaction had not yet been made, or zero if none is known.
-// A key counts for it if it hadn't expired by then, however late it arrives.
-func madeAt(tx *wire.Transaction, queued bool, now time.Time) time.Time {
-	switch {
-	case tx.GetQueuedMs() != 0:
-		return now.Add(-protocol.Wait(tx, now)).Add(-inTransit)
-	case queued || tx.GetCancel():
-		return time.Time{}
+// gather returns the facts of a job, but for any earlier verdict or denial.
+func (h *head) gather(j *job, member string) (f ledger.Facts, err error) {
+	if f.Write = ledger.WriteOf(j.tx, j.submit.GetOrdered()); j.cancelled && f.Kind == ledger.Attempt {
+		f.Kind = ledger.Cancellation
 	}
-	return now.Add(-inTransit)
+	var isPlaced bool
+	if f.MadeAfter, isPlaced = ledger.Place(j.tx, j.submit.GetOrdered(), h.Replica.State().History(), h.position); !isPlaced {
+		if f.MadeAfter, err = h.placeInOldQueue(j); err != nil {
+			return f, err
+		}
+	}
+	if f.OutOfTurn, err = h.memory.isOutOfTurn(j); err != nil {
+		return f, err
+	}
+	r := records{&h.memory.book, h.roster, h.open.now}
+	if !f.Keyed && len(h.roster.Restores) == 0 { // so no page is read
+		return f, r.complete(nil, &f, j.from, member, j.tx)
+	}
+	err = h.writer.System(func(s programs.System) error { return r.complete(s, &f, j.from, member, j.tx) })
+	return f, err
 }
 
-// recallKeyFor is [memory.recallKeyAt] for when a job was made.
-func (m *memory) recallKeyFor(member string, j *job) (*wire.Verdict, error) {
-	return m.recallKeyAt(member, j.tx, madeAt(j.tx, j.submit.GetOrdered(), m.clock))
-}
-
-// recallKey is [memory.recallKeyAt] for an outcome of any age.
-func (m *memory) recallKey(member string, tx *wire.Transaction) (*wire.Verdict, error) {
-	return m.recallKeyAt(member, tx, time.Time{})
-}
-
-// recallKeyAt returns the verdict that a member's idempotency key gives a transaction which was made at a time, or nil if the key is free for it.
-func (m *memory) recallKeyAt(member string, tx *wire.Transaction, made time.Time) (*wire.Verdict, error) {
-	rows, isWhole, err := m.keyRows(member, tx.GetKey(), made)
+// recall returns what the ledger makes of a job that has had a verdict, or whose device may not write.
+func (h *head) recall(j *job, earlier *wire.Verdict, denial *ledger.Denial, member string) (*wire.Verdict, error) {
+	if earlier != nil && ledger.IsSettled(j.tx, earlier) {
+		return earlier, nil
+	}
+	f, err := h.gather(j, member)
 	if err != nil {
 		return nil, err
 	}
-	own := standsFor(tx)
-	for _, row := range rows {
-		if slices.Contains(row.GetSurvived(), tx.GetQuestion().GetFailure()) {
-			return nil, nil //nolint:nilnil // so the repeat goes on too, and gets the outcome at its end
+	f.Earlier, f.Denial = earlier, denial
+	return ledger.Decide(f).Verdict, nil
+}
+
+// deny answers a removed device.
+func (h *head) deny(j *job, cause error) error {
+	device, former := h.roster.Devices[j.from], j.tx.GetMember()
+	h.open.uncertain = h.open.uncertain || !h.Replica.State().Removed(j.from)
+	denial := &ledger.Denial{Cause: cause, ByOwnWord: former != ""}
+	if former == "" && device.Removed {
+		denial.RemovedAt = device.Since
+	}
+	verdict, err := h.recall(j, nil, denial, cmp.Or(former, device.Member))
+	if err != nil || verdict.GetFailure() != nil || verdict.GetPosition() < denial.RemovedAt {
+		return h.answer(j, verdict, err)
+	}
+	h.markUndone(j, verdict)
+	h.hand(j, verdict) // which seeks no results from after its removal
+	return nil
+}
+
+// runOnce ends a transaction that has no verdict yet: with its idempotency key's, or else with one that becomes the key's.
+func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
+	tx := j.tx
+	if len(wire.RequestKey(tx.GetKey())) > wire.MaxKey {
+		return &wire.Verdict{Failure: wire.FailureOf(wire.CheckKey(tx.GetKey()))}, nil
+	}
+	facts, err := h.gather(j, env.Member)
+	if err != nil {
+		return nil, err
+	}
+	d := ledger.Decide(facts)
+	if d.Action != ledger.Run {
+		h.giveRoomBack(j)
+	}
+	if d.Action == ledger.Recall {
+		if d.Verdict.GetFailure().Why() == wire.Reason_REASON_KEY_FORGOTTEN {
+			d.Verdict.Position = h.position // by which its device places the next
 		}
-		if row.isOf(own) {
-			return row.verdict(), nil
-		}
+		return d.Verdict, nil
 	}
-	if !isWhole {
-		return m.recallOldKey(member, tx, rows)
+	switch err := h.measureFullness(j, d.Action == ledger.Refuse || env.Caps.Has(caps.Admin)); {
+	case err != nil:
+		return nil, err
+	case d.Action == ledger.Refuse && j.fullness == brimful:
+		return h.refuseForRoom(j)
+	case d.Takes != nil:
+		return d.Verdict, h.recordKey(j, env.Member, &facts, &wire.Verdict{Failure: d.Takes})
+	case d.Action == ledger.Refuse:
+		return d.Verdict, nil
 	}
-	if len(rows) == 0 {
-		return nil, nil //nolint:nilnil // no verdict is not an error
+	verdict, err := h.run(j, env)
+	if err == nil && facts.Keyed && !ledger.LeavesKeyFree(tx, verdict.GetFailure()) {
+		err = h.recordKey(j, env.Member, &facts, verdict)
 	}
-	return rows[0].verdictForAnother(own), nil
+	return verdict, err
 }
 
-// verdictForAnother is what a key's outcome tells a transaction that is not the one which had it, given its key digest.
-func (r keyRow) verdictForAnother(digest uint64) *wire.Verdict {
-	if digest != withdrawn && !r.isWithdrawal() && !r.GetFailure().Is(failure.MaybeUndone) {
-		return &wire.Verdict{Failure: wire.FailureOf(failure.KeyUsed(r.GetFailure() == nil, r.GetPosition()))}
-	}
-	verdict := r.verdict()
-	verdict.Results, verdict.ResultsLost = nil, false
-	return verdict
-}
-
-// answerQuestion tells what a key holds, and leaves no trace.
-func (h *head) answerQuestion(member string, question *job) (*wire.Verdict, error) {
-	verdict, err := h.recallDevicesKey(member, question)
-	return cmp.Or(verdict, &wire.Verdict{KeyIsFree: true}), err
-}
-
-// leavesKeyFree reports whether an interactive transaction has ended short of its commit, so that it may run afresh:
-// it has conflicted, or a statement that came with its commit has failed. Sent before that, the statement would have led to a rollback.
-// So may a request whose last queries were too much.
-func leavesKeyFree(tx *wire.Transaction, f *wire.Failure) bool {
-	if f.Is(failure.Conflict) || f.Is(failure.UpgradeRequired) || programs.SparesKey(tx.GetProgram(), f.Err()) {
-		return true
-	}
-	var r programs.Reader
-	return f.GetStatement() > 0 && r.Open(tx.GetProgram()) == nil && r.Mode == programs.ModeCommit && !programs.ShowedAll(tx.GetProgram())
+func (h *head) terms() ledger.Terms {
+	return ledger.Terms{Now: h.open.now, Latest: h.memory.latest, Life: h.roster.KeyLifetime(), Forgettings: h.roster.Forgettings}
 }
 
 // recordKey stores the verdict of a transaction for which its key was free.
-func (m *memory) recordKey(member string, j *job, v *wire.Verdict, r *roster.Roster) error {
-	outcome := &wire.KeyOutcome{Position: v.GetPosition(), Failure: protocol.Brief(v.GetFailure()), Results: v.GetResults(), FailedPart: v.GetFailedPart()}
-	if len(v.GetResults()) > maxKeptResults || !keepsResults(j.tx) || (j.tried != nil && j.tried.noKeptResults) {
-		outcome.Results, outcome.ResultsLost = nil, len(v.GetResults()) > 0
+func (h *head) recordKey(j *job, member string, facts *ledger.Facts, v *wire.Verdict) error {
+	// Nobody repeats an automatic key but its own device, which asks a new history again.
+	h.open.endsKeys = h.open.endsKeys || v.GetFailure() != nil && !strings.HasPrefix(j.tx.GetKey(), wire.AutomaticKey)
+	keepResults := len(v.GetResults()) <= maxKeptResults && keepsResults(j.tx) && (j.tried == nil || !j.tried.noKeptResults)
+	return h.writer.System(func(s programs.System) error {
+		if err := h.memory.book.Record(s, member, j.tx, facts, v, keepResults, h.terms()); err != nil || !j.committed || !h.roster.ForgetsKeys {
+			return err
+		}
+		// The standing order acts at a commit, since a device can tell only by a position that it has heard of it.
+		if next, due := h.roster.Forgettings.Step(h.position, h.open.now, h.roster.KeyLifetime()); due {
+			return h.noteForgettings(s, next)
+		}
+		return nil
+	})
+}
+
+func (h *head) noteForgettings(s programs.System, f roster.Forgettings) error {
+	done, err := h.roster.NoteForgettings(s, f)
+	if err == nil {
+		h.changeRoster(done)
 	}
-	if v.GetFailure() == nil && !strings.HasPrefix(j.tx.GetKey(), wire.AutomaticKey) {
-		outcome.Survived, _ = programs.HashesOfFailures(j.tx.GetProgram(), maxSurvived)
-	}
-	return m.insertKeyRow(member, j.tx.GetKey(), keyRow{outcome, keptDigest(standsFor(j.tx))}, r)
+	return err
+}
+
+// keyEntry returns what is kept of a job's key, as a member's.
+func (h *head) keyEntry(j *job, member string) (e ledger.Entry, _ error) {
+	err := h.writer.System(func(s programs.System) (err error) {
+		e, err = h.memory.book.Find(s, member, j.tx, h.open.now)
+		return err
+	})
+	return e, err
 }
 
 // doubtIfAnothers keeps a write from being called rejected if it may have committed under the key of a member whose
 // device this once was. Nothing records who that is, so any member counts that has committed the same write under that key.
 func (h *head) doubtIfAnothers(j *job, v *wire.Verdict) error {
-	if !j.tx.GetMemberUnknown() || v.GetFailure() == nil || standsFor(j.tx) == withdrawn {
+	if !j.tx.GetMemberUnknown() || v.GetFailure() == nil {
 		return nil
 	}
 	device, known := h.roster.Devices[j.from]
-	if !known {
+	write := ledger.WriteOf(j.tx, false)
+	if !known || write.Digest == 0 {
 		return nil
 	}
 	h.takeTime()
-	isSame := func(r keyRow) bool { return r.GetFailure() == nil && r.isOf(standsFor(j.tx)) }
 	for member := range h.roster.Members {
-		rows, _, err := h.memory.keyRows(member, j.tx.GetKey(), time.Time{})
+		e, err := h.keyEntry(j, member)
 		if err != nil {
 			return err
 		}
-		if member != device.Member && slices.ContainsFunc(rows, isSame) {
+		if member != device.Member && slices.ContainsFunc(e.Rows, func(r ledger.Row) bool { return r.IsCommitOf(write) }) {
 			v.Failure = wire.FailureOf(failure.New(failure.UnknownOutcome, "this attempt did not commit, but the same write has committed under its key as another member. "+
 				"The id doesn't say whose it was, so if this device has been another member's, don't make the write again"))
 			return nil

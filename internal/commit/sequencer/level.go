@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/commit/ledger"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
@@ -12,8 +13,8 @@ import (
 // level, so no replica ever has one without the other. Every write waits for it: long work goes in steps, as the scrub's does.
 // A new strand is founded at its program's level, and runs none.
 var migrations = map[level.Level]func(programs.System) error{
-	level.First:          markOldKeys,
-	level.SmallKeys:      startSmallKeys,
+	level.First:          ledger.MarkOldKeys,
+	level.SmallKeys:      ledger.StartSmallKeys,
 	level.TrialMigration: func(s programs.System) error { return s.Exec(`CREATE TABLE strand_trial(unused)`) },
 }
 
@@ -31,7 +32,7 @@ func (h *head) raiseLevel() (bool, error) {
 	}
 	next := h.roster.Level + 1
 	h.Logger.Info("raising the strand's level", "level", int(next))
-	return true, h.writer.System(func(s programs.System) error {
+	err := h.writer.System(func(s programs.System) error {
 		if migrate := migrations[next]; migrate != nil {
 			if err := migrate(s); err != nil {
 				return fmt.Errorf("migrate to level %d: %w", next, err)
@@ -42,5 +43,23 @@ func (h *head) raiseLevel() (bool, error) {
 			h.changeRoster(raised) // which ends the batch
 		}
 		return err
+	})
+	if err == nil && next == level.Ledger {
+		err = h.onRecord(h.Self, nil, h.inheritKeys)
+	}
+	return true, err
+}
+
+// inheritKeys counts the rise to [level.Ledger] as a forgetting, if the strand may have dropped a key.
+func (h *head) inheritKeys() error {
+	return h.writer.System(func(s programs.System) error {
+		inherited, err := ledger.Inherited(s, h.roster, h.open.now, h.position+1)
+		if inherited == nil || err != nil {
+			return err
+		}
+		if inherited.Horizon().Position > h.position { // like a new seat, it is a commit that a recovery may do without
+			h.position, h.open.commits, h.open.seats = h.position+1, h.open.commits+1, h.open.seats+1
+		}
+		return h.noteForgettings(s, inherited)
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/commit/keytable"
+	"github.com/strandline/strandline/internal/commit/ledger"
 	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
@@ -32,6 +33,8 @@ const (
 	maxCachedSessions = 4096
 
 	sessionsTable = "strand_private_sessions"
+	upsertRow     = `INSERT INTO strand_private_sessions(name, state) VALUES(?, ?) ON CONFLICT DO UPDATE SET state = excluded.state`
+	selectRow     = `SELECT state FROM strand_private_sessions WHERE name = ?`
 	insertOutcome = `INSERT OR IGNORE INTO strand_private_outcomes VALUES(?, ?, ?)`
 	selectOutcome = `SELECT outcome FROM strand_private_outcomes WHERE session = ? AND sequence >= ? ORDER BY sequence LIMIT 1`
 )
@@ -91,9 +94,9 @@ type memory struct {
 	// latest is the voters' upper bound on the real time, as of the open batch.
 	latest time.Time
 	recentResults
-	scrub scrubbing
-	slot  keySlot
-	old   oldRows
+	scrub    scrubbing
+	book     ledger.Book
+	keySweep keySweep
 }
 
 func openMemory(w *engine.Writer, r *replica.Replica) (*memory, error) {
@@ -101,6 +104,9 @@ func openMemory(w *engine.Writer, r *replica.Replica) (*memory, error) {
 	err := w.System(func(s programs.System) (err error) {
 		if m.clock, err = storedTime(s); err == nil {
 			m.scrub, err = storedScrub(s)
+		}
+		if err == nil {
+			m.keySweep, err = storedKeySweep(s)
 		}
 		return err
 	})
@@ -110,7 +116,8 @@ func openMemory(w *engine.Writer, r *replica.Replica) (*memory, error) {
 
 // forget empties the caches of an idle strand. All in them has been saved.
 func (m *memory) forget() {
-	m.sessions, m.dirty, m.slot = map[sessionName]*session{}, nil, keySlot{}
+	m.sessions, m.dirty = map[sessionName]*session{}, nil
+	m.book.Rest()
 	m.recentResults = recentResults{replica: m.replica}
 }
 
@@ -258,16 +265,11 @@ func (m *memory) recall(s *session, j *job, mayWrite bool) (*wire.Verdict, error
 		}
 		return &wire.Verdict{Position: position}, err
 	case j.tx.GetCancel(): // a device settles a doubt without leaving a row only if the transaction didn't commit
-		return rejection(failure.NoQuorum, protocol.ReasonForgotten), nil
+		return ledger.Confirmed(), nil
 	default:
 		return rejection(failure.UnknownOutcome, "the device has already been told this transaction's outcome"), nil
 	}
 }
-
-const (
-	// reasonPassedOver rejects a queued write that the strand never saw, and whose key it therefore didn't ask.
-	reasonPassedOver = "later writes went ahead without it"
-)
 
 // verdictOf leaves all but the smallest results for [head.answer] to find.
 func verdictOf(o *wire.Outcome) *wire.Verdict {
@@ -296,7 +298,7 @@ func (m *memory) record(s *session, j *job, v *wire.Verdict) error {
 	}
 	if j.submit.GetOrdered() && o.GetSequence() > s.GetHighest()+1 {
 		// A damaged disk or a recovery has lost the writes between. Without this they would pass for committed.
-		lost := &wire.Outcome{Sequence: s.GetHighest() + 1, Failure: &wire.Failure{Code: string(failure.Rejected), Message: reasonPassedOver}}
+		lost := &wire.Outcome{Sequence: s.GetHighest() + 1, Failure: ledger.PassedOver().GetFailure()}
 		if err := m.keepForEver(s, lost, o.GetSequence()-1); err != nil {
 			return err
 		}

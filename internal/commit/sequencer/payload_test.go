@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/commit/ledger"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/caps"
@@ -74,7 +75,11 @@ func (l *till) pay() {
 	outcome := l.writer.Run(env, program, engine.Budget{Time: time.Minute})
 	l.position++
 	verdict := &wire.Verdict{Position: l.position, Results: outcome.Results}
-	l.must(errors.Join(outcome.Err, l.recordKey(env.Member, j, verdict, new(roster.Roster)), l.record(s, j, verdict)))
+	recordKey := func(s programs.System) error {
+		facts := ledger.Facts{Write: ledger.WriteOf(j.tx, false)}
+		return l.book.Record(s, env.Member, j.tx, &facts, verdict, true, ledger.Terms{Now: l.clock, Life: roster.DefaultKeyLifetime})
+	}
+	l.must(errors.Join(outcome.Err, l.writer.System(recordKey), l.record(s, j, verdict)))
 }
 
 // cut checks that the delta gives the leader's pages.

@@ -52,6 +52,8 @@ type job struct {
 	fullness fullness
 	// committed says that the head holds its writes, so that it can no longer be refused.
 	committed bool
+	// nextMadeAfter is as in its device's row, once it has been judged.
+	nextMadeAfter *uint64
 	// chain is set while the job belongs to a round.
 	chain *chain
 }

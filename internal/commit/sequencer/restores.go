@@ -208,7 +208,7 @@ func (s *stillness) note(j *job, verdict *wire.Verdict) {
 }
 
 // markUndone has the verdict of an earlier commit say what a restore has done to it. A change of members is never undone.
-func (h *head) markUndone(j *job, v *wire.Verdict) error {
+func (h *head) markUndone(j *job, v *wire.Verdict) {
 	restores := h.roster.Restores
 	switch {
 	case len(restores) == 0 || j.tx.GetOp() != nil || v.GetKeyIsFree():
@@ -216,14 +216,10 @@ func (h *head) markUndone(j *job, v *wire.Verdict) error {
 		if undoing := restores.Undoing(v.GetPosition()); undoing.By != 0 {
 			v.UndoneBy, v.MaybeUndone, v.Results, v.ResultsLost = undoing.By, undoing.Unsure, nil, false
 		}
-	case v.GetFailure().Is(failure.Invalid) && j.tx.GetKey() != "": // a repeat that has read the restored rows passes for another transaction
-		first, err := h.memory.recallKey(h.roster.Devices[j.from].Member, &wire.Transaction{Key: j.tx.GetKey()})
-		if first == nil || first.GetFailure() != nil {
-			return err
-		}
-		if undone := restores.Undoing(first.GetPosition()).Err(first.GetPosition()); undone != nil {
+	case v.GetFailure().Is(failure.Invalid) && v.GetFailure().GetCommittedAt() != 0: // a repeat that has read the restored rows passes for another transaction
+		first := v.GetFailure().GetCommittedAt()
+		if undone := restores.Undoing(first).Err(first); undone != nil {
 			v.Failure = wire.FailureOf(undone)
 		}
 	}
-	return nil
 }

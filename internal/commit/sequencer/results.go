@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/commit/ledger"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -39,10 +40,9 @@ func (r *recentResults) remember(position uint64, results []byte) {
 // findResults returns nil if neither the log nor the transaction's key has the results of its verdict.
 func (h *head) findResults(j *job, v *wire.Verdict) ([]byte, error) {
 	if j.tx.GetKey() != "" {
-		first, err := h.memory.recallKey(h.roster.Devices[j.from].Member, j.tx)
-		isSame := first.GetPosition() == v.GetPosition() && first.GetFailure().GetCode() == v.GetFailure().GetCode()
-		if err != nil || (isSame && first.GetResults() != nil) {
-			return first.GetResults(), err
+		e, err := h.keyEntry(j, h.roster.Devices[j.from].Member)
+		if results := e.ResultsOf(ledger.WriteOf(j.tx, false), v, h.open.now); results != nil || err != nil {
+			return results, err
 		}
 	}
 	if v.GetFailure() != nil { // the position of a rejection is that of another's commit

@@ -3,13 +3,11 @@ package sequencer
 import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/commit/ledger"
 )
 
 // A session keeps one run's queued writes in order, and the outbox sends one run after another. An outbox that comes back
 // from a backup can't do that for the runs that it has never heard of. So each device has a row with its latest queued commit.
-
-const reasonOutOfTurn = "it came back from a backup or copy that lacks other queued writes of this device, " +
-	"which have committed and may have been queued later; if it is still wanted, make it again"
 
 // queueOf returns the row of a device's latest queued commit. No member's share has a device, and no incarnation a member.
 func (m *memory) queueOf(device ids.Device) (*session, error) {
@@ -39,12 +37,38 @@ func (m *memory) mayBeOvertaken(j *job) (reason, err error) {
 	return failure.Overtaken(refusal, queue.GetLatestCommit()), err
 }
 
-// noteQueuedCommit follows the commit of a queued write. share pays for the row.
-func (m *memory) noteQueuedCommit(j *job, position uint64, share *session) error {
-	queue, err := m.queueOf(j.from)
-	if err == nil {
-		queue.LatestRun, queue.LatestCommit, queue.share = j.submit.GetIncarnation(), position, share
-		m.markDirty(queue)
+// placeInOldQueue returns [ledger.Facts.MadeAfter] for a queued write from below level 4.
+func (h *head) placeInOldQueue(j *job) (uint64, error) {
+	row, err := h.memory.queueOf(j.from)
+	if err != nil {
+		return 0, err
 	}
-	return err
+	queue := ledger.Queue{LatestCommit: row.GetLatestCommit(), NextMadeAfter: ledger.Present}
+	if row.NextMadeAfter != nil {
+		queue.NextMadeAfter = row.GetNextMadeAfter()
+	}
+	all := j.submit.GetTransactions()
+	saysIfFollowed := h.LacksLeaps == nil || !h.LacksLeaps(j.from) // both came with one level
+	isLast := saysIfFollowed && !j.submit.GetFollowed() && len(all) > 0 && all[len(all)-1] == j.tx
+	madeAfter, next := queue.Place(j.tx, isLast, h.roster.Forgettings.Horizon())
+	if next != ledger.Present {
+		j.nextMadeAfter = &next
+	}
+	return madeAfter, nil
+}
+
+// noteQueued follows the verdict on a queued write. share pays for the row.
+func (m *memory) noteQueued(j *job, position uint64, share *session) error {
+	if !j.committed && j.nextMadeAfter == nil {
+		return nil
+	}
+	queue, err := m.queueOf(j.from)
+	if err != nil {
+		return err
+	}
+	if queue.NextMadeAfter, queue.share = j.nextMadeAfter, share; j.committed {
+		queue.LatestRun, queue.LatestCommit = j.submit.GetIncarnation(), position
+	}
+	m.markDirty(queue)
+	return nil
 }

@@ -38,6 +38,7 @@ var ErrNotLeading = failure.New(failure.NoQuorum, "the storage member that was a
 // Options configure a Sequencer.
 type Options struct {
 	Strand ids.Strand
+	Self   ids.Device
 	// Level is the program's. The strand is raised to it before anything else is done.
 	Level level.Level
 	// Term is the Raft term of every entry that Propose appends.

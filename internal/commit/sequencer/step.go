@@ -154,7 +154,7 @@ func (h *head) rationBacklog() {
 // slowJob is longer than loading an ordinary schema takes.
 const slowJob = 5 * time.Millisecond
 
-func (h *head) hasWork() bool { return h.hasWaiting() || h.unswept || !h.memory.scrub.resting() }
+func (h *head) hasWork() bool { return h.hasWaiting() || h.hasUpkeep() }
 
 // takeTime precedes work that may last minutes. Only its own strand need wait for that.
 func (h *head) takeTime() {

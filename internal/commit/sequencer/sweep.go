@@ -26,6 +26,9 @@ func (h *head) sweep(running *job, maxPages int) error {
 	if err := h.scrub(0); err != nil {
 		return err
 	}
+	if err := h.sweepKeys(); err != nil {
+		return err
+	}
 	for h.unswept = true; h.unswept && h.writer.Dirty() < maxPages; {
 		deleted, err := h.sweepResult(0)
 		if err == nil && !deleted {
@@ -39,9 +42,13 @@ func (h *head) sweep(running *job, maxPages int) error {
 	return nil
 }
 
+func (h *head) hasUpkeep() bool {
+	return h.unswept || !h.memory.scrub.resting() || !h.memory.keySweep.resting()
+}
+
 // resumeSweep takes an unfinished sweep a step further between batches, and reports whether there was one.
 func (h *head) resumeSweep() (bool, error) {
-	if !h.unswept && h.memory.scrub.resting() || h.open != nil {
+	if !h.hasUpkeep() || h.open != nil {
 		return false, nil
 	}
 	if err := h.openBatch(time.Now()); err != nil {

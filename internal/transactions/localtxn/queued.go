@@ -129,7 +129,7 @@ func (m *Manager) runQueued(ctx context.Context, r *Reading, o forecast, writes 
 		return nil, err
 	}
 	defer writer.Close()
-	verdicts, env := sequencer.VerdictsIn(writer, r.Env.Device, r.Env.Member), r.Env
+	verdicts, env := sequencer.VerdictsIn(writer, r.Snapshot.Roster, r.Env), r.Env
 	for _, prospect := range writes {
 		w, err := m.submitter.Outbox.Whole(prospect)
 		switch {

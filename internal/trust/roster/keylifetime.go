@@ -83,6 +83,24 @@ func (s shorterKeys) least(t time.Time, life time.Duration) time.Duration {
 	return life
 }
 
+// LeastKeyLifetime is at most the shortest that keys have ever had. isDefault says that they have had no other.
+func (r *Roster) LeastKeyLifetime() (_ time.Duration, isDefault bool) {
+	if r.keyLifetime == 0 {
+		return DefaultKeyLifetime, true
+	}
+	return MinKeyLifetime, false
+}
+
+// Founded returns when the strand was made, or zero if the row of the device that made it has been replaced.
+func (r *Roster) Founded() (at time.Time) {
+	for _, d := range r.Devices {
+		if d.AddedBy == "" && d.LogFrom == 0 && (at.IsZero() || d.Joined.Before(at)) {
+			at = d.Joined
+		}
+	}
+	return at
+}
+
 // SetKeyLifetime changes [Roster.KeyLifetime]. Keys that have been used keep the life that they were promised.
 func SetKeyLifetime(life time.Duration) []byte {
 	return encode(&rosterpb.Op{Change: &rosterpb.Op_KeyLifetimeMs{KeyLifetimeMs: life.Milliseconds()}})

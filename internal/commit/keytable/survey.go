@@ -1,0 +1,52 @@
+package keytable
+
+import (
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+// Bytes returns about how much of a database its keys take.
+func Bytes(s programs.System) (int64, error) {
+	if exists, err := Exists(s); !exists {
+		return 0, err
+	}
+	// The pages are counted in the index, so that none of them is read.
+	sums, err := s.Query(`SELECT (SELECT count(*) * ? FROM strand_private_key_pages WHERE first < x'ff') +
+		(SELECT coalesce(sum(length(data)), 0) FROM strand_private_key_pages WHERE id < 0)`, int64(pages.Size))
+	if err != nil {
+		return 0, err
+	}
+	total, _ := sums[0][0].(int64)
+	return total, nil
+}
+
+// Sample calls visit with the entries of at most so many pages, from all over the table, but for large ones.
+// It reports whether those pages have any key.
+func Sample(s programs.System, most int64, visit func(Entry)) (hasKeys bool, _ error) {
+	const stride = 2654435761 // a prime, so that a small table is read whole
+	seen := map[int64]bool{}
+	for i := range most {
+		at, err := queryOne(s, selectAny, i*stride)
+		if err != nil {
+			return false, err
+		} else if seen[at.id] {
+			continue
+		}
+		records, err := unpack(nil, at.data)
+		if err != nil {
+			return false, err
+		}
+		seen[at.id], hasKeys = true, hasKeys || len(records) > 0
+		for _, r := range records {
+			if r.form.isLarge() {
+				continue
+			}
+			e, err := r.entry(s)
+			if err != nil {
+				return false, err
+			}
+			visit(e)
+		}
+	}
+	return hasKeys, nil
+}

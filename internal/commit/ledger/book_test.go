@@ -1,0 +1,166 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/commit/keytable"
+	"github.com/strandline/strandline/internal/commit/protocol"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+const life = roster.DefaultKeyLifetime
+
+// desk is a book in a database that has the tables of the first releases.
+type desk struct {
+	*testing.T
+	Book
+	Terms
+	writer *engine.Writer
+}
+
+func newDesk(t *testing.T) *desk {
+	pool := engine.NewPool(t.TempDir())
+	t.Cleanup(func() { pool.Close() })
+	writer, err := pool.NewWriter(pages.Empty{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(writer.Close)
+	d := &desk{T: t, writer: writer, Terms: Terms{Now: time.Unix(1_800_000_000, 0), Life: life}}
+	d.do(func(s programs.System) error {
+		return s.Exec(`CREATE TABLE strand_private_sessions(id INTEGER PRIMARY KEY, name BLOB NOT NULL UNIQUE, state BLOB NOT NULL);
+			CREATE TABLE strand_private_keys(id INTEGER PRIMARY KEY, name BLOB NOT NULL UNIQUE, digest INT NOT NULL, at INT NOT NULL, verdict BLOB NOT NULL)`)
+	})
+	return d
+}
+
+func (d *desk) do(fn func(programs.System) error) {
+	d.Helper()
+	if err := d.writer.System(fn); err != nil {
+		d.Fatal(err)
+	}
+}
+
+func (d *desk) migrate() {
+	d.do(func(s programs.System) error { return errors.Join(MarkOldKeys(s), StartSmallKeys(s)) })
+	d.Book = Book{}
+}
+
+func (d *desk) facts(member string, tx *wire.Transaction, madeAfter uint64) Facts {
+	f := Facts{Write: WriteOf(tx, false), MadeAfter: madeAfter, Now: d.Now, Forgettings: d.Forgettings}
+	d.do(func(s programs.System) (err error) {
+		f.Key, err = d.Find(s, member, tx, d.Now)
+		return err
+	})
+	return f
+}
+
+// ask returns nil if the transaction would run.
+func (d *desk) ask(member string, tx *wire.Transaction) *wire.Verdict {
+	return Decide(d.facts(member, tx, Present)).Verdict
+}
+
+func (d *desk) commit(member string, tx *wire.Transaction, position uint64) {
+	f := d.facts(member, tx, Present)
+	d.do(func(s programs.System) error {
+		return d.Record(s, member, tx, &f, &wire.Verdict{Position: position}, true, d.Terms)
+	})
+}
+
+// store commits a key as levels 2 and 3 did, which dropped keys so long after their expiry.
+func (d *desk) store(member, key string, e keytable.Entry, patience time.Duration) {
+	d.Rest()
+	e.Outcome = wire.Marshal(new(wire.KeyOutcome))
+	d.do(func(s programs.System) error {
+		slot, err := keytable.Find(s, member, key)
+		if err != nil {
+			return err
+		}
+		return slot.Fill(s, e, d.Now, life, keytable.Tidying{DropBy: d.Now.Add(-patience)})
+	})
+}
+
+func (d *desk) inherit(founded time.Time, next uint64) {
+	r := &roster.Roster{Devices: map[ids.Device]roster.Device{{1}: {Joined: founded}}}
+	d.do(func(s programs.System) (err error) {
+		d.Forgettings, err = Inherited(s, r, d.Now, next)
+		return err
+	})
+}
+
+func TestAnotherPaymentWithHalfOfTheDigestIsNoRepeat(t *testing.T) {
+	d := newDesk(t)
+	d.migrate()
+	var first, other *wire.Transaction
+	seen := map[uint32]*wire.Transaction{}
+	for amount := int64(0); first == nil; amount++ {
+		program, err := programs.OneShot([]programs.Statement{{SQL: "INSERT INTO payments VALUES (?)", Args: []any{amount}}}, programs.OneShotOptions{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		other = &wire.Transaction{Key: "k", Program: program}
+		half := uint32(protocol.KeyDigest(other))
+		first, seen[half] = seen[half], other
+	}
+	d.commit("ada", first, 7)
+	if v := d.ask("ada", other); !v.GetFailure().Is(failure.Invalid) {
+		t.Errorf("the other payment got %v", v)
+	}
+	d.store("bob", "k", keytable.Entry{Position: 7, Digest: uint64(uint32(protocol.KeyDigest(first)))}, 0)
+	for _, member := range []string{"ada", "bob"} {
+		if v := d.ask(member, first); v.GetPosition() != 7 || v.GetFailure() != nil {
+			t.Errorf("%s's repeat got %v", member, v)
+		}
+	}
+}
+
+func TestARepeatThatWasQueuedBeforeTheUpgradePaysOnceThoughItsKeyHasExpired(t *testing.T) {
+	for _, atLevel3 := range []uint64{0, 1 << 40} { // the last commit before the upgrade
+		d := newDesk(t)
+		d.migrate()
+		founded, repeat := d.Now, &wire.Transaction{Key: "rent", Program: []byte{1}}
+		d.store("ada", "rent", keytable.Entry{Digest: 1, Position: 7}, 0)
+		d.Now = d.Now.Add(life + life/3)
+		d.store("ada", "another", keytable.Entry{Digest: 1, Position: 9}, 0)
+		d.store("ada", "a third", keytable.Entry{Digest: 1 + atLevel3, Position: 10}, life)
+		d.inherit(founded, 11)
+		f := d.facts("ada", repeat, 9)
+		if v := Decide(f).Verdict; len(f.Key.Rows) > 0 || v.GetFailure().Why() != wire.Reason_REASON_KEY_FORGOTTEN {
+			t.Errorf("with the rows %v, the repeat got %v", f.Key.Rows, v)
+		}
+	}
+}
+
+func TestTheUpgradeRefusesOnlyWhatItMust(t *testing.T) {
+	for name, c := range map[string]struct {
+		days, keyedDays int
+		horizon         uint64
+	}{
+		"a young strand":            {days: 29, keyedDays: 29},
+		"one that has had no key":   {days: 100},
+		"one that uses keys daily":  {days: 100, keyedDays: 100, horizon: 72},
+		"one that has not for long": {days: 100, keyedDays: 50, horizon: 101},
+	} {
+		d := newDesk(t)
+		d.migrate()
+		founded := d.Now
+		for day := 1; day <= c.days; day++ {
+			if d.Now = d.Now.Add(24 * time.Hour); day <= c.keyedDays {
+				d.store("ada", fmt.Sprint(day), keytable.Entry{Digest: 1<<40 + 1, Position: uint64(day)}, life)
+			}
+		}
+		d.inherit(founded, uint64(c.days+1))
+		if got := d.Forgettings.Horizon().Position; got > c.horizon || got+1 < c.horizon { // expiries are rounded
+			t.Errorf("%s has its horizon at %d, and not %d", name, got, c.horizon)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// Place returns [Facts.MadeAfter] for a transaction that reaches a history at a position.
+// It returns false for a queued write from below level 4, which needs [Queue.Place].
+func Place(tx *wire.Transaction, queued bool, history, position uint64) (madeAfter uint64, ok bool) {
+	switch m := tx.GetMadeAfter(); {
+	case m == nil:
+		return Present, !queued
+	case m.GetHistory() != history, m.GetPosition() > position: // the second is of commits that a rollback has lost
+		return 0, true
+	default:
+		return m.GetPosition(), true
+	}
+}
+
+// Queue is what the leader remembers of the outbox of a device below level 4.
+//
+// Such a device gives one position with each write: the later of the last that it knew when it queued the write, and that of its
+// own last queued commit. Where the second may hide the first, the write is known only to be no older than the one before it.
+type Queue struct {
+	LatestCommit uint64
+	// NextMadeAfter is a position that had committed before its next write was queued, or [Present] if none has been judged at this level.
+	NextMadeAfter uint64
+}
+
+// Place is [Place] for that device's next write. isLast says that it had no other when it sent this one, and next is the new NextMadeAfter.
+func (q Queue) Place(tx *wire.Transaction, isLast bool, horizon roster.Forgetting) (madeAfter, next uint64) {
+	if tx.GetUnknownFrom() == 0 { // a cancellation gives no position
+		return q.NextMadeAfter, q.NextMadeAfter
+	}
+	known := tx.GetUnknownFrom() - 1
+	if madeAfter = known; known <= q.LatestCommit {
+		madeAfter = min(known, q.NextMadeAfter)
+		// The write before may have been judged at level 3, which noted nothing. Its date can't show that a write is new, but can that it is old.
+		if tx.GetQueuedMs() != 0 && tx.GetQueuedMs()/1000 < horizon.SpentBy {
+			madeAfter = 0
+		}
+	}
+	if isLast {
+		return madeAfter, known
+	}
+	return madeAfter, madeAfter
+}
+
+// ForeignFile is a restored file that may hold commits which the strand lacks.
+type ForeignFile struct {
+	// Restore is the position of its restore.
+	Restore uint64
+	// Reach is the last position of another history that it may hold, or [Present] if it doesn't say.
+	Reach uint64
+}
+
+// MayHold reports whether the file may have a commit of a transaction that has no verdict in this history.
+// One that doesn't say what it holds counts only against a write that is known to have committed somewhere.
+func (file ForeignFile) MayHold(tx *wire.Transaction, madeAfter uint64) bool {
+	if madeAfter != Present && madeAfter >= file.Restore || tx.GetAfterRestore() >= file.Restore {
+		return false
+	}
+	hasCommitted := tx.GetCommittedAt() != 0 && tx.GetCommittedAt() <= file.Reach
+	return hasCommitted || file.Reach != Present && madeAfter < file.Reach
+}
