@@ -285,9 +285,6 @@ func (s *Strand) recover(ctx context.Context, key ed25519.PrivateKey, o RecoverO
 	if r.Unvouched != "" {
 		warning += fmt.Sprintf(" The data came from %q, who had no storage and could have altered it: check it against an export.", r.Unvouched)
 	}
-	if waiting := p.Outbox().Deferred(); waiting > 0 {
-		warning += fmt.Sprintf(" This device's %d queued writes are sent once the strand is written to or given storage, or you wait for one, so restore any newer export first.", waiting)
-	}
 	if from != nil {
 		warning += " Every invitation and recovery key has ended, but for one with which the admin has yet to join: make new ones, and then a new backup."
 	}

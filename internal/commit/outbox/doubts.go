@@ -17,10 +17,7 @@ func (o *Outbox) Settle(ctx context.Context, id ID, tx *wire.Transaction) (strin
 	doubt := doubtOf(id, tx)
 	doubt.ChangesMembers = tx.GetOp() != nil
 	doubt.TicketTail = o.tailFor(doubt)
-	doubt.Transaction.AfterRestore = o.restores().Latest()
-	if now, known := o.readStrandTime(); known && tx.GetKey() != "" {
-		doubt.Transaction.QueuedMs = now.UnixMilli()
-	}
+	o.noteOrigin(doubt.GetTransaction())
 	if err := o.takeOver(ctx, doubt); err != nil {
 		return ticketOf(doubt) + unrecordedMark, err
 	}

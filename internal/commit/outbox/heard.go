@@ -3,19 +3,46 @@ package outbox
 import (
 	"encoding/binary"
 	"sync/atomic"
+	"time"
 )
 
 // heard is the highest position that voters have told of. It places the writes of a device that has no replica to do so.
-// What it must cover is the commits that the outbox has no record of, which are all of earlier runs. So it is enough to
-// save the first position of each run, and later ones only when the sender runs anyway.
+// It is saved at the first news of each run, which covers the commits of earlier runs, and then whenever the sender runs.
 type heard struct {
 	position atomic.Uint64
 	inRun    atomic.Bool
-	// anchor is the latest of this opening, or nil. It is saved alike.
-	anchor atomic.Pointer[anchor]
+	// timeMs is the strand's time as this opening last heard it, or 0.
+	timeMs atomic.Int64
 	// Only the sender touches these.
 	saved       uint64
-	savedAnchor *anchor
+	savedTimeMs int64
+}
+
+// timeEvery is how far the strand's time must move to be worth a write.
+const timeEvery = time.Minute
+
+// NoteTime follows word from a voter, which may have brought the strand's time. It never waits.
+func (o *Outbox) NoteTime() {
+	if o.StrandTime == nil {
+		return
+	}
+	if now, known := o.StrandTime(); known && now.Sub(time.UnixMilli(o.heard.timeMs.Load())).Abs() >= timeEvery {
+		o.heard.timeMs.Store(now.UnixMilli())
+		o.sender.Kick()
+	}
+}
+
+// heardTime returns a time of the strand's that has passed, in Unix milliseconds, or 0 if the device has never heard one.
+func (o *Outbox) heardTime() int64 {
+	o.NoteTime()
+	if ms := o.heard.timeMs.Load(); ms != 0 {
+		return ms
+	}
+	saved, _ := o.Disk.Get(storeKey(o.Strand, ofTime)) // the write's own entry fails if the disk does
+	if len(saved) < 8 {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint64(saved))
 }
 
 // Heard notes a position that has committed. It never waits.
@@ -26,7 +53,7 @@ func (o *Outbox) Heard(position uint64) {
 	for old := o.heard.position.Load(); old < position && !o.heard.position.CompareAndSwap(old, position); {
 		old = o.heard.position.Load()
 	}
-	if o.readStrandTime(); !o.heard.inRun.Swap(true) {
+	if o.NoteTime(); !o.heard.inRun.Swap(true) {
 		o.sender.Kick()
 	}
 }
@@ -49,7 +76,9 @@ func (o *Outbox) saveHeard() {
 	if position := o.heard.position.Load(); position != o.heard.saved && o.saveRecord(ofHeard, binary.AppendUvarint(nil, position)) {
 		o.heard.saved = position
 	}
-	o.saveAnchor()
+	if ms := o.heard.timeMs.Load(); ms != o.heard.savedTimeMs && o.saveRecord(ofTime, binary.BigEndian.AppendUint64(nil, uint64(ms))) {
+		o.heard.savedTimeMs = ms
+	}
 }
 
 func (o *Outbox) saveRecord(kind byte, value []byte) (saved bool) {

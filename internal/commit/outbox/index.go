@@ -89,13 +89,14 @@ func (o *Outbox) withID(id ID) (uint64, *wire.QueuedWrite, error) {
 	return o.lookUp(o.idIndex(id), func(w *wire.QueuedWrite) bool { return idOf(w) == id })
 }
 
-// withKey returns, with its program, the write that queueing under a key would repeat, or nil.
+// withKey returns, with its program, the write that queueing under a key would repeat, or nil. Once a write has had a verdict,
+// only the leader knows what its key has become. But nobody uses an automatic key for another write.
 func (o *Outbox) withKey(key string) (*wire.QueuedWrite, error) {
 	ordinal, w, err := o.lookUp(o.keyIndex(key), func(w *wire.QueuedWrite) bool { return w.GetTransaction().GetKey() == key })
 	if err == nil {
 		err = o.loadParts(ordinal, w)
 	}
-	if err != nil || !isKeyed(w) || o.mayHaveOutlivedKey(w) {
+	if err != nil || !isKeyed(w) || isChosen(key) && !isIn(w, toRun, toCancel) {
 		return nil, err
 	}
 	return w, nil
@@ -153,7 +154,7 @@ func lostWrite(id ID, pointer []byte, ordered bool) *wire.QueuedWrite {
 		w = &wire.QueuedWrite{Ordered: ordered, Transaction: new(wire.Transaction)}
 	}
 	w.Incarnation, w.Transaction.Sequence = id.Incarnation, id.Sequence
-	w.Transaction.Cancel, w.Transaction.Cause = true, wire.Cause_CAUSE_DAMAGE
+	advance(w, event{cause: stopped, why: wire.Cause_CAUSE_DAMAGE})
 	return w
 }
 

@@ -77,7 +77,7 @@ func (o *Outbox) sendLostAgain() error {
 		return err
 	}
 	o.Logger.Warn("the strand has lost queued writes that had committed; they are being sent again, but for those that were dismissed")
-	resume, err := o.Recheck(0)
+	resume, err := o.recheck(0, true)
 	resume()
 	return err
 }

@@ -25,6 +25,7 @@ func (o *Outbox) awaitMissing(ctx context.Context, t ticket) (*wire.QueuedWrite,
 	if w == nil {
 		return o.lookUpBare(ctx, t)
 	}
+	o.addOrigin(w, w.GetTransaction()) // which may be any
 	m := &wire.Submit{Incarnation: t.Incarnation, Ordered: w.GetOrdered(), Transactions: []*wire.Transaction{w.GetTransaction()}}
 	if w.GetFormer() {
 		m.JoinedAt = formerJoin

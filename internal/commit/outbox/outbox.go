@@ -15,7 +15,6 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
-	"github.com/strandline/strandline/internal/basics/uptime"
 	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -33,6 +32,8 @@ const (
 	Queued    State = "queued"
 	Committed State = "committed"
 	Rejected  State = "rejected"
+	// Spent was not run, since its key's life was over. Another attempt may have committed under that.
+	Spent State = "spent"
 	// These follow Committed, after a restore.
 	Undone      State = "undone"
 	MaybeUndone State = "maybe_undone"
@@ -44,7 +45,7 @@ type Write struct {
 	State State
 	// Position is 0 unless it committed, and also if a restored device asks long after it did.
 	Position uint64
-	// Reason is a *failure.Error if it was rejected or undone, or is a request of which only a part committed.
+	// Reason is a *failure.Error if it was rejected, spent or undone, or is a request of which only a part committed.
 	Reason error
 	// Program is nil for a transaction that was not queued, but whose outcome was unknown.
 	Program           []byte
@@ -69,8 +70,8 @@ type Options struct {
 	Known func() uint64
 	// StrandTime is [courier.Courier.LeaderTime]. It may be nil.
 	StrandTime func() (time.Time, bool)
-	// Uptime may be nil.
-	Uptime func() uptime.Reading
+	// History returns the one that the device follows. It may be nil.
+	History func() uint64
 	// Roster returns the newest roster that the device has, or nil. It may be nil.
 	Roster func() *roster.Roster
 	// JoinedAs returns the member as whom the device last joined, or "". It may be nil.
@@ -121,9 +122,6 @@ type Outbox struct {
 	filtersKeys bool
 	// savedRestore is that of the last one whose undoings are on disk. Only the sender touches it.
 	savedRestore uint64
-	// deferred is set by [Outbox.Defer], and wanted counts the calls that wait for a verdict.
-	deferred atomic.Bool
-	wanted   atomic.Int64
 	// dismissed is replaced only under writing. It may be nil.
 	dismissed atomic.Pointer[dismissals]
 	// drainBegan is when Drain was last called.
@@ -133,9 +131,6 @@ type Outbox struct {
 	mayAsk chan struct{}
 
 	repeats repeats
-	// opening is a random name for the time since it was opened.
-	opening uint64
-	opened  time.Time
 
 	// mu is never held while waiting for the disk.
 	mu      sync.Mutex
@@ -171,6 +166,8 @@ type Outbox struct {
 	// held counts the calls of Recheck that keep writes back. outdated says that one has overtaken the delivery in progress.
 	held     int
 	outdated bool
+	// moving is the move that the outbox has made while it is held, and the device may have yet to.
+	moving *Move
 }
 
 // Entries are stored by ordinal, and found by id or by key through an index.
@@ -185,7 +182,7 @@ const (
 	ofUsedKeys = 'f'
 	// These are one record each for the whole outbox.
 	ofLatestCommit  = 'c'
-	ofAnchor        = 's'
+	ofTime          = 's'
 	ofHeard         = 'h'
 	ofHistoriesLeft = 'l'
 	ofUncounted     = 'u'
@@ -206,7 +203,6 @@ func storeKey(strand ids.Strand, kind byte, parts ...uint64) []byte {
 func Open(options Options) (*Outbox, error) {
 	o := &Outbox{Options: options, last: ID{Incarnation: ids.Nonce()}, recall: func() {}, awaited: map[uint64]*task.Signal{}}
 	o.incarnations = map[uint64]bool{o.last.Incarnation: true}
-	o.opening, o.opened = o.last.Incarnation, time.Now()
 	o.mayAsk = make(chan struct{}, 1)
 	o.mayAsk <- struct{}{}
 	o.writing = task.NewLongLock()
@@ -311,8 +307,8 @@ func notFound(text string) error {
 
 func idOf(w *wire.QueuedWrite) ID { return ID{w.GetIncarnation(), w.GetTransaction().GetSequence()} }
 
-// Add queues a one-shot program, and returns its id once it is on disk. With a key that is already in the outbox,
-// it returns that write's id.
+// Add queues a one-shot program, and returns its id once it is on disk. If a write under its key has no verdict yet,
+// it returns that one's id.
 func (o *Outbox) Add(ctx context.Context, program []byte, key string, expires time.Time) (string, error) {
 	tx := &wire.Transaction{Program: program}
 	if err := tx.SetKey(key); err != nil {
@@ -321,16 +317,11 @@ func (o *Outbox) Add(ctx context.Context, program []byte, key string, expires ti
 	if !expires.IsZero() {
 		tx.ExpiresMs = max(expires.UnixMilli(), 1) // 0 means never
 	}
-	o.noteOrigin(tx)
-	o.release()
+	tx.QueuedBy = o.author()
 	var id string
 	var written atomic.Bool
 	err := o.change(ctx, func(begin func() error) error {
-		known := o.heard.position.Load()
-		if o.Known != nil {
-			known = max(known, o.Known())
-		}
-		err := o.enqueue(tx, known, func(given string) error { id = given; return begin() })
+		err := o.enqueue(tx, func(given string) error { id = given; return begin() })
 		written.Store(err == nil)
 		return err
 	})
@@ -358,15 +349,14 @@ func mayBeQueued(id string, err error) error {
 var errNoRoom = failure.New(failure.DiskFull, "this device's disk has no room for the write, so it was not queued")
 
 // enqueue gives the write's ticket to begin before it changes anything. The caller holds o.writing.
-func (o *Outbox) enqueue(tx *wire.Transaction, known uint64, begin func(string) error) error {
+func (o *Outbox) enqueue(tx *wire.Transaction, begin func(string) error) error {
 	if tx.GetKey() != "" {
 		earlier, err := o.withKey(tx.GetKey())
-		switch isAnother := !slices.Equal(earlier.GetTransaction().GetProgram(), tx.GetProgram()); {
+		switch {
 		case err != nil:
 			return err
 		case earlier == nil:
-		case isAnother && earlier.GetVerdict().GetFailure().Is(failure.Invalid): // that one may have misused this one's key
-		case isAnother:
+		case !slices.Equal(earlier.GetTransaction().GetProgram(), tx.GetProgram()):
 			return failure.OfOneAttempt(failure.New(failure.Invalid, "the key %q already names a different queued write", tx.GetKey()))
 		default:
 			if err := begin(ticketOf(earlier)); !errors.Is(err, failure.DiskFull) { // it needs no room, only a sync
@@ -385,8 +375,8 @@ func (o *Outbox) enqueue(tx *wire.Transaction, known uint64, begin func(string) 
 	o.setEntering(id)
 	defer o.setEntering(ID{})
 	tx.Sequence = id.Sequence
-	w := &wire.QueuedWrite{Incarnation: id.Incarnation, Ordered: true, Transaction: tx, QueuedAfter: known}
-	o.stamp(w)
+	o.noteOrigin(tx)
+	w := &wire.QueuedWrite{Incarnation: id.Incarnation, Ordered: true, Transaction: tx, QueuedAfter: tx.GetMadeAfter().GetPosition()}
 	w.TicketTail = o.tailFor(w)
 	if err := begin(ticketOf(w)); err != nil {
 		return err
@@ -416,7 +406,9 @@ func (o *Outbox) change(ctx context.Context, change func(begin func() error) err
 }
 
 func (o *Outbox) insert(w *wire.QueuedWrite) error {
-	w.QueuedMs = o.Now().UnixMilli()
+	if w.QueuedMs = o.Now().UnixMilli(); o.moving != nil {
+		w.Transaction.MadeAfter = o.moving.place(o.madeAfter(w))
+	}
 	ordinal, batch := o.ordinal+1, o.Disk.NewBatch()
 	if err := o.storeParts(ordinal, w); err != nil {
 		return err
@@ -472,13 +464,20 @@ func describe(w *wire.QueuedWrite) Write {
 	if tx.GetExpiresMs() != 0 {
 		write.Expires = time.UnixMilli(tx.GetExpiresMs())
 	}
-	if write.Reason != nil {
-		write.State, write.Position = Rejected, 0
-		if mayBeRepeated(w) {
-			write.Reason = failure.New(failure.NoQuorum, "this attempt did not commit, and now never will. It left its key free, so a repeat may have: withdraw the key to be sure")
-		}
-	} else if verdict != nil {
+	switch stageOf(w) {
+	case committed, undone:
 		write.State = Committed
+	case rejected:
+		write.State, write.Position = Rejected, 0
+		if verdict.GetFailure().Is(failure.MaybeUndone) { // it was not run, since it may stand already
+			write.State = MaybeUndone
+		}
+	case spent:
+		write.State, write.Position = Spent, 0
+	case keyFree:
+		write.State, write.Position = Rejected, 0
+		write.Reason = failure.New(failure.NoQuorum, "this attempt did not commit, and now never will. It left its key free, so a repeat may have: withdraw the key to be sure")
+	case toRun, toCancel, toRunAgain, toAskAgain:
 	}
 	return write
 }
@@ -495,7 +494,6 @@ func (o *Outbox) Changed() <-chan struct{} { return o.changed.Next() }
 
 // Drain returns once every write has a verdict.
 func (o *Outbox) Drain(ctx context.Context) error {
-	defer o.want()()
 	o.drainBegan.Store(new(time.Now()))
 	o.Kick()
 	err := o.changed.Until(ctx, func() bool { return o.Waiting() == 0 || o.ctx.Err() != nil })
@@ -516,7 +514,7 @@ func (o *Outbox) Cancel(ctx context.Context, id string) error {
 	err := o.edit(ctx, id, func(ordinal uint64, w *wire.QueuedWrite, batch kv.Batch) error {
 		if awaitsVerdict(w) { // which a trace never does
 			o.recall()
-			w.Transaction.Cancel = true
+			advance(w, event{cause: stopped})
 			batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
 		}
 		return nil
@@ -553,10 +551,10 @@ func (o *Outbox) dismiss(ctx context.Context, id string, keepTrace func(kv.Batch
 		if ordinal == 0 {
 			return nil
 		}
-		if w.GetVerdict() == nil {
+		if isIn(w, toRun, toCancel) {
 			return failure.New(failure.Invalid, "write %s is still queued; cancel it or wait for its outcome", id)
 		}
-		if w.GetRecheck() {
+		if isIn(w, toRunAgain, toAskAgain) {
 			return failure.New(failure.CatchingUp, "write %s is being checked against the recovered strand; try again soon", id)
 		}
 		if err := o.keepKey(w.GetTransaction().GetKey()); err != nil {

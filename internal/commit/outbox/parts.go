@@ -54,8 +54,8 @@ func (o *Outbox) loadParts(ordinal uint64, w *wire.QueuedWrite) error {
 	})
 	if xxh3.Hash(program) == w.GetProgramHash() {
 		w.Transaction.Program = program
-	} else if !w.GetTransaction().GetCancel() {
-		w.Transaction.Cancel, w.Transaction.Cause = true, wire.Cause_CAUSE_DAMAGE
+	} else if awaitsVerdict(w) && !w.GetTransaction().GetCancel() {
+		advance(w, event{cause: stopped, why: wire.Cause_CAUSE_DAMAGE})
 	}
 	return err
 }

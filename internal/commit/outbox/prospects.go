@@ -19,8 +19,8 @@ func (o *Outbox) Prospects(at time.Time) (writes []Prospect, err error) {
 	now := at.UnixMilli()
 	err = o.each(func(ordinal uint64, w *wire.QueuedWrite) {
 		tx, verdict := w.GetTransaction(), w.GetVerdict()
-		waits := verdict == nil && !tx.GetCancel() && !w.GetFormer() && (tx.GetExpiresMs() == 0 || now <= tx.GetExpiresMs())
-		if w.GetOrdered() && (waits && !o.hasOutwaitedKeys(w, at) || verdict != nil && verdict.GetFailure() == nil) {
+		waits := stageOf(w) == toRun && !w.GetFormer() && (tx.GetExpiresMs() == 0 || now <= tx.GetExpiresMs())
+		if w.GetOrdered() && (waits || verdict != nil && verdict.GetFailure() == nil) {
 			tx.Program = nil
 			writes = append(writes, Prospect{w, ordinal})
 		}
@@ -49,5 +49,6 @@ func (o *Outbox) reload(p Prospect) (*wire.QueuedWrite, error) {
 	if err := wire.Unmarshal(saved, w); err != nil || idOf(w) != idOf(p.QueuedWrite) {
 		return nil, err
 	}
+	o.addOrigin(w, w.GetTransaction())
 	return w, nil
 }

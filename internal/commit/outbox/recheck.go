@@ -3,8 +3,6 @@ package outbox
 import (
 	"slices"
 
-	"github.com/strandline/strandline/internal/basics/failure"
-	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/network/wire"
 )
 
@@ -15,7 +13,15 @@ import (
 //
 // They must go before any later write, whose message would tell the leader that their verdicts are known. So nothing
 // is sent until resume is called, which the caller does once the new history's voters are the ones to be asked.
-func (o *Outbox) Recheck(after uint64) (resume func(), err error) {
+func (o *Outbox) Recheck(after uint64) (resume func(), err error) { return o.recheck(after, false) }
+
+// RollBack is [Outbox.Recheck] for a history that has lost some commits, and may give their positions to others.
+func (o *Outbox) RollBack() (resume func(), err error) {
+	o.unconfirmed.Store(true) // it may have taken only dismissed writes
+	return o.recheck(0, true)
+}
+
+func (o *Outbox) recheck(after uint64, reused bool) (resume func(), err error) {
 	o.writing.Lock()
 	defer o.writing.Unlock()
 	o.held++
@@ -24,7 +30,9 @@ func (o *Outbox) Recheck(after uint64) (resume func(), err error) {
 	o.recall()
 	resume = func() {
 		o.writing.Lock()
-		o.held--
+		if o.held--; o.held == 0 {
+			o.moving = nil
+		}
 		o.writing.Unlock()
 		o.sender.Kick()
 	}
@@ -33,10 +41,14 @@ func (o *Outbox) Recheck(after uint64) (resume func(), err error) {
 	var anyChanged bool
 	var entries []*wire.QueuedWrite
 	err = o.each(func(ordinal uint64, w *wire.QueuedWrite) {
-		v, changed := w.GetVerdict(), o.noteLeaving(w, after)
+		v, changed := w.GetVerdict(), o.noteUndoing(w)
+		changed = o.nameAuthor(w) || changed
+		if reused && o.madeAfter(w).GetPosition() > after {
+			w.Transaction.MadeAfter, changed = &wire.Moment{History: o.history(), Position: after}, true
+		}
 		if !awaitsVerdict(w) && (v.GetFailure() != nil || max(v.GetPosition(), v.GetUndoneBy()) > after || v.GetPosition() == 0) {
-			w.Recheck, changed = true, true
-			again, entries = append(again, ordinal), append(entries, w)
+			advance(w, event{cause: historyLeft})
+			again, entries, changed = append(again, ordinal), append(entries, w), true
 		}
 		if changed {
 			batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
@@ -64,41 +76,10 @@ func (o *Outbox) Recheck(after uint64) (resume func(), err error) {
 func (o *Outbox) CommitsAfter(position uint64) (count uint64, err error) {
 	err = o.eachWhole(func(w *wire.QueuedWrite) {
 		v := w.GetVerdict()
-		if !goesAsCancellation(w) && !v.GetOfKey() && !w.GetRecheck() && v.GetPosition() > position {
+		isWhole := len(w.GetTransaction().GetProgram()) >= int(w.GetProgramBytes())
+		if stageOf(w) == committed && isWhole && !goesAsCancellation(w) && !v.GetOfKey() && v.GetPosition() > position {
 			count++
 		}
 	})
 	return count, err
-}
-
-// awaitsVerdict reports whether a write has yet to be sent. One that is being rechecked shows as queued meanwhile.
-func awaitsVerdict(w *wire.QueuedWrite) bool { return w.GetVerdict() == nil || w.GetRecheck() }
-
-// goesAsCancellation reports whether a write that awaits its verdict must not run.
-func goesAsCancellation(w *wire.QueuedWrite) bool {
-	return w.GetTransaction().GetCancel() || w.GetVerdict().GetFailure() != nil || w.GetUndoneBy() != 0
-}
-
-// errLeftBehind replaces the reason for a rejection on another history, which needn't be true of this one.
-var errLeftBehind = failure.New(failure.Rejected, "it was rejected on a history that the strand has left, and so was cancelled on this one")
-
-var errUndoneBehind = failure.New(failure.Rejected, "a restore had undone it, or may have, and the strand has since lost both: it was not run again, "+
-	"since it may have been made anew")
-
-// setVerdict keeps an earlier verdict that the leader upholds, since the leader may remember less of it.
-func setVerdict(w *wire.QueuedWrite, v *wire.Verdict) {
-	w.FirstCommit = firstCommit(w)
-	unrun := !w.GetTransaction().GetCancel() && v.GetFailure().GetMessage() == "cancelled"
-	switch earlier := w.GetVerdict(); {
-	case earlier != nil && protocol.Upholds(v, earlier):
-	case earlier.GetFailure() != nil && w.GetFirstCommit() == 0 && v.GetFailure().Is(failure.MaybeUndone): // no file holds what was rejected
-	case w.GetUndoneBy() != 0 && unrun:
-		w.Verdict = &wire.Verdict{Failure: wire.FailureOf(errUndoneBehind)}
-	case earlier.GetFailure() != nil && unrun:
-		w.Verdict = &wire.Verdict{Failure: wire.FailureOf(errLeftBehind)}
-	default:
-		w.Verdict = &wire.Verdict{Position: v.GetPosition(), Failure: v.GetFailure(), OfKey: v.GetOfKey(), UndoneBy: v.GetUndoneBy(), MaybeUndone: v.GetMaybeUndone()}
-		w.Verdict.FailedPart = v.GetFailedPart()
-	}
-	w.Recheck, w.UndoneBy = false, v.GetUndoneBy()
 }

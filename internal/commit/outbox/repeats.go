@@ -24,7 +24,7 @@ type attempt struct {
 
 // mayBeRepeated reports whether an entry is a doubt that has not found an outcome under its key.
 func mayBeRepeated(w *wire.QueuedWrite) bool {
-	return !w.GetOrdered() && !w.GetFormer() && w.GetTransaction().GetKey() != "" && (awaitsVerdict(w) || w.GetVerdict().GetFailure().Is(failure.NoQuorum))
+	return isKeyedDoubt(w) && (awaitsVerdict(w) || stageOf(w) == keyFree)
 }
 
 func (r *repeats) follow(w *wire.QueuedWrite) {
@@ -54,13 +54,15 @@ func (r *repeats) forget(w *wire.QueuedWrite) {
 	}
 }
 
-// noteCommit returns the doubts to which a transaction's commit gives an outcome.
+// noteCommit returns the doubts to which a transaction's commit, or the one that has spent its key, gives an outcome.
 func (r *repeats) noteCommit(tx *wire.Transaction, v *wire.Verdict) (doubts []ID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for id, a := range r.byKey[tx.GetKey()] {
 		a.outcome = &wire.Verdict{Position: v.GetPosition(), OfKey: true, FailedPart: v.GetFailedPart(), UndoneBy: v.GetUndoneBy(), MaybeUndone: v.GetMaybeUndone()}
-		if a.digest != cancellationOf(&wire.QueuedWrite{Transaction: tx}).GetDigest() {
+		if v.GetFailure() != nil {
+			a.outcome = &wire.Verdict{Failure: v.GetFailure()}
+		} else if a.digest != cancellationOf(&wire.QueuedWrite{Transaction: tx}).GetDigest() {
 			a.outcome = &wire.Verdict{Failure: wire.FailureOf(failure.KeyUsed(true, v.GetPosition()))}
 		}
 		doubts = append(doubts, id)
@@ -77,11 +79,10 @@ func (r *repeats) outcomeOf(w *wire.QueuedWrite) *wire.Verdict {
 	return nil
 }
 
-// amend gives an entry that has its own verdict that of a repeat, if one has committed. After a key's life, a write
-// under it is a new one. The caller holds o.writing.
+// amend gives an entry that has its own verdict that of a repeat, if one has committed. The caller holds o.writing.
 func (o *Outbox) amend(w *wire.QueuedWrite) {
-	if outcome := o.repeats.outcomeOf(w); outcome != nil && mayBeRepeated(w) && !o.mayHaveOutlivedKey(w) {
-		w.Verdict = outcome
+	if outcome := o.repeats.outcomeOf(w); outcome != nil && stageOf(w) == keyFree {
+		advance(w, event{cause: repeated, verdict: outcome})
 	}
 	if o.repeats.follow(w); !mayBeRepeated(w) {
 		o.repeats.forget(w)
@@ -92,13 +93,13 @@ func (o *Outbox) amend(w *wire.QueuedWrite) {
 // With no answer it stays as it is, since its reason speaks only of its own attempt.
 func (o *Outbox) lookForRepeat(ctx context.Context, t ticket) {
 	_, w, err := o.withID(t.ID)
-	if err != nil || !t.names(w) || awaitsVerdict(w) || !mayBeRepeated(w) || o.mayHaveOutlivedKey(w) {
+	if err != nil || !t.names(w) || stageOf(w) != keyFree {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, moment)
 	defer cancel()
 	tx := cancellationOf(w)
-	tx.QueuedMs = w.GetTransaction().GetQueuedMs()
+	o.addOrigin(w, tx)
 	verdict, _ := o.ask(ctx, &wire.Submit{Incarnation: t.Incarnation, Transactions: []*wire.Transaction{tx}})
 	o.NoteVerdict(ctx, tx, verdict)
 }
@@ -107,7 +108,8 @@ func (o *Outbox) lookForRepeat(ctx context.Context, t ticket) {
 func (o *Outbox) NoteVerdict(ctx context.Context, tx *wire.Transaction, v *wire.Verdict) {
 	o.NoteTime()                                                                          // a write may be queued when that is no longer known
 	isWithdrawal := len(tx.GetProgram()) == 0 && tx.GetOp() == nil && tx.GetDigest() == 0 // which doesn't learn what has committed
-	if v == nil || v.GetFailure() != nil || tx.GetKey() == "" || isWithdrawal {
+	tellsOfCommit := v != nil && v.GetFailure() == nil || v.GetFailure().Why() == wire.Reason_REASON_KEY_COMMITTED
+	if !tellsOfCommit || tx.GetKey() == "" || isWithdrawal {
 		return
 	}
 	for _, id := range o.repeats.noteCommit(tx, v) {

@@ -12,25 +12,26 @@ import (
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-func TestAnEntryAnswersForItsKeyOnlyWhileTheStrandWould(t *testing.T) {
-	const life = roster.DefaultKeyLifetime
-	committed, stranger := &wire.Verdict{Position: 5}, &wire.Verdict{Failure: wire.FailureOf(failure.New(failure.Forbidden, "not a member"))}
+func TestAWriteIsMergedOnlyWithAnEntryThatHasNoVerdict(t *testing.T) {
+	commit, stranger := &wire.Verdict{Position: 5}, &wire.Verdict{Failure: wire.FailureOf(failure.New(failure.Forbidden, "not a member"))}
 	for name, c := range map[string]struct {
+		key               string
 		verdict           *wire.Verdict
-		age, byStrand     time.Duration
+		age               time.Duration
 		rejoined, repeats bool
 	}{
-		"young":                   {verdict: committed, age: life - time.Hour, repeats: true},
-		"old and still queued":    {age: life, repeats: true},
-		"old":                     {verdict: committed, age: life},
-		"old by the strand alone": {verdict: committed, byStrand: life},
-		"of a former member":      {verdict: committed, rejoined: true},
-		"of a join that failed":   {verdict: stranger, rejoined: true},
-		"former and still queued": {rejoined: true},
+		"still queued":            {key: "rent", repeats: true},
+		"old and still queued":    {key: "rent", age: 3 * roster.DefaultKeyLifetime, repeats: true},
+		"committed":               {key: "rent", verdict: commit},
+		"rejected":                {key: "rent", verdict: stranger},
+		"with an automatic key":   {key: wire.AutomaticKey + "1", verdict: commit, repeats: true},
+		"of a former member":      {key: "rent", verdict: commit, rejoined: true},
+		"of a join that failed":   {key: wire.AutomaticKey + "1", verdict: stranger, rejoined: true},
+		"former and still queued": {key: "rent", rejoined: true},
 	} {
 		bubble.Test(t, func(t *testing.T) {
 			o := openOffline(t)
-			first, err := o.Add(t.Context(), []byte("pay"), "rent", time.Time{})
+			first, err := o.Add(t.Context(), []byte("pay"), c.key, time.Time{})
 			noError(t, err)
 			ordinals, m, err := o.oldest(&o.waiting, func() {})
 			noError(t, err)
@@ -41,11 +42,10 @@ func TestAnEntryAnswersForItsKeyOnlyWhileTheStrandWould(t *testing.T) {
 			}
 			later := o.Options
 			later.Now = func() time.Time { return time.Now().Add(c.age) }
-			later.StrandTime = func() (time.Time, bool) { return time.Now().Add(c.byStrand), true }
 			o, err = Open(later)
 			noError(t, err)
 			defer o.Close()
-			if again, err := o.Add(t.Context(), []byte("pay"), "rent", time.Time{}); err != nil || (again == first) != c.repeats {
+			if again, err := o.Add(t.Context(), []byte("pay"), c.key, time.Time{}); err != nil || (again == first) != c.repeats {
 				t.Errorf("%s: %s was queued again as %s, %v", name, first, again, err)
 			}
 		})

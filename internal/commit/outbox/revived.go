@@ -78,8 +78,8 @@ func (o *Outbox) noteLeft(batch kv.Batch, left uint64, holds func(history uint64
 
 // Move describes the history that a device is entering.
 type Move struct {
-	// Left is the one that it leaves, whose commits the next is known to have up to Shared.
-	Left, Shared uint64
+	// Left is the one that it leaves, whose commits Entered is known to have up to Shared.
+	Left, Entered, Shared uint64
 	// Last is the position after which Left's mean nothing there, and would vouch for commits that the device has never heard of.
 	Last uint64
 	// Holds gives the position up to which it has another history's commits.
@@ -97,11 +97,8 @@ func (o *Outbox) LeaveHistory(m Move) error {
 		return err
 	}
 	err = o.each(func(ordinal uint64, w *wire.QueuedWrite) {
-		committed := noteOwnCommit(w, left)
-		if changed := noteSharedRestores(w, last); committed || changed || w.GetQueuedAfter() > last {
-			w.QueuedAfter = min(w.GetQueuedAfter(), last)
-			batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
-		}
+		w.Transaction.MadeAfter, w.QueuedAfter = m.place(o.madeAfter(w)), min(w.GetQueuedAfter(), last)
+		batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
 	})
 	if err != nil {
 		return err
@@ -115,6 +112,9 @@ func (o *Outbox) LeaveHistory(m Move) error {
 		return err
 	}
 	traces.show()
+	if o.held > 0 {
+		o.moving = &m
+	}
 	o.changed.Broadcast()
 	return nil
 }

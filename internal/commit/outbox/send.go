@@ -32,7 +32,7 @@ const (
 
 // Kick tries again now, because the strand may have come within reach.
 func (o *Outbox) Kick() {
-	if o.readStrandTime(); o.Waiting() > 0 || o.unconfirmed.Load() {
+	if o.NoteTime(); o.Waiting() > 0 || o.unconfirmed.Load() {
 		o.sender.Kick()
 	}
 }
@@ -44,7 +44,7 @@ func (o *Outbox) send() {
 		o.retry.Reset(timing.BackgroundRetry)
 		return
 	}
-	if !o.MaySend() || o.deferred.Load() {
+	if !o.MaySend() {
 		return
 	}
 	if hold := time.Until(o.Courier.Appointment()); hold > 0 {
@@ -58,7 +58,7 @@ func (o *Outbox) send() {
 		err = cmp.Or(queuedErr, err)
 	}
 	if err == nil {
-		o.readStrandTime()
+		o.NoteTime()
 	}
 	o.writing.Lock()
 	defer o.writing.Unlock()
@@ -118,11 +118,6 @@ func (o *Outbox) sendOldest(line *[]uint64) error {
 	ctx, recall := context.WithCancel(o.ctx)
 	defer recall()
 	ordinals, m, err := o.oldest(line, recall)
-	if err == nil && slices.ContainsFunc(m.GetTransactions(), lacksDate) {
-		if _, err = o.Courier.ReadIndex(ctx); !courier.Unreached(err) { // which brings the strand's time
-			ordinals, m, err = o.oldest(line, recall)
-		}
-	}
 	if err != nil || len(ordinals) == 0 {
 		return err
 	}
@@ -206,7 +201,7 @@ func (o *Outbox) oldest(line *[]uint64, recall context.CancelFunc) (ordinals []u
 		if err != nil {
 			return nil, nil, err
 		}
-		carry(w, tx)
+		o.addOrigin(w, tx)
 		if bytes += len(tx.GetProgram()) + len(tx.GetKey()) + bytesPerWrite; m == nil {
 			m = &wire.Submit{Incarnation: w.GetIncarnation(), Ordered: w.GetOrdered(), Backlog: opening}
 			if w.GetFormer() {
@@ -244,20 +239,17 @@ func follows(m *wire.Submit, w *wire.QueuedWrite) bool {
 // outgoing returns what is sent for an entry. A removed device's write can't run, so its program needn't travel.
 func (o *Outbox) outgoing(ordinal uint64, w *wire.QueuedWrite, removed bool) (*wire.Transaction, error) {
 	if !goesAsCancellation(w) && (removed || w.GetFormer()) {
-		w.Transaction.Cancel, w.Transaction.Cause = true, wire.Cause_CAUSE_REMOVAL
+		advance(w, event{cause: stopped, why: wire.Cause_CAUSE_REMOVAL})
 	}
 	if !goesAsCancellation(w) {
 		w.Transaction.UnknownFrom, w.Transaction.OwnRun = o.unknownFrom(w), w.GetIncarnation() == o.last.Incarnation
 		if err := o.loadParts(ordinal, w); err != nil || !goesAsCancellation(w) {
-			return o.dated(w), err
+			return w.GetTransaction(), err
 		}
 	}
 	c := cancellationOf(w)
 	isOldDoubt := !w.GetOrdered() && w.GetTicketTail() == "" // an earlier release stored it, and didn't say
 	c.OfRequest = c.GetOfRequest() || isOldDoubt
-	if w.GetFirstCommit() == 0 && ownCommit(w) == 0 && w.GetTransaction().GetWaitedMs() == 0 { // so an outcome that had expired by then is another's
-		c.QueuedMs = w.GetTransaction().GetQueuedMs()
-	}
 	return c, nil
 }
 
@@ -297,10 +289,12 @@ func (o *Outbox) record(line *[]uint64, ordinals []uint64, sent *wire.Submit, an
 			}
 			// Damage to its parts shows only as they are read, and a recheck doesn't read them.
 			if v.GetFailure() != nil && sent.GetTransactions()[i].GetCause() == wire.Cause_CAUSE_DAMAGE {
-				w.Transaction.Cancel, w.Transaction.Cause = true, wire.Cause_CAUSE_DAMAGE
+				advance(w, event{cause: stopped, why: wire.Cause_CAUSE_DAMAGE})
 			}
-			noteRuledOut(w, answer)
-			setVerdict(w, v)
+			if v.GetFailure().Why() == wire.Reason_REASON_KEY_FORGOTTEN { // or the next write would be refused too
+				o.Heard(v.GetPosition())
+			}
+			advance(w, event{cause: answered, verdict: v})
 			o.amend(w)
 			settled, done = append(settled, w), append(done, ordinals[i])
 		}

@@ -1,13 +1,9 @@
 package outbox
 
 import (
-	"slices"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/basics/failure"
-	"github.com/strandline/strandline/internal/commit/courier"
-	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -18,12 +14,6 @@ import (
 // show is describe, with what restores have done since.
 func (o *Outbox) show(w *wire.QueuedWrite) Write {
 	write := describe(w)
-	if write.State == Rejected && w.GetVerdict().GetFailure().Is(failure.MaybeUndone) { // it was not run, since it may stand already
-		write.State = MaybeUndone
-	}
-	if restore := o.restoreOfDoubt(w); write.State == Rejected && restore != 0 {
-		write.State, write.Reason = MaybeUndone, failure.MayBeBack(restore)
-	}
 	if write.State != Committed || w.GetChangesMembers() {
 		return write
 	}
@@ -38,30 +28,6 @@ func (o *Outbox) show(w *wire.QueuedWrite) Write {
 		write.Reason = failure.New(failure.Code(part.GetCode()), "only a part of the request committed, since a statement failed: %s", part.GetMessage())
 	}
 	return write
-}
-
-// restoreOfDoubt returns a restore that may have brought back a write from a history that was left, or 0.
-// It may have come after the verdict that this history lacks the write.
-func (o *Outbox) restoreOfDoubt(w *wire.QueuedWrite) uint64 {
-	if max(w.GetFirstCommit(), w.GetDoubtedFrom()) == 0 || !w.GetOrdered() && !w.GetVerdict().GetFailure().Is(failure.NoQuorum) {
-		return 0
-	}
-	restores := o.restores()
-	for _, r := range slices.Backward(restores) {
-		if r.Unsure && r.Position > w.GetTransaction().GetAfterRestore() && restores.MayStand(r.Position) {
-			return r.Position
-		}
-	}
-	return 0
-}
-
-// noteRuledOut precedes a verdict. A leader that rejects a write from another history has found it in no restore so far.
-func noteRuledOut(w *wire.QueuedWrite, answer courier.Answer) {
-	v, earlier := answer.Verdict, w.GetVerdict()
-	isRecalled := earlier != nil && protocol.Upholds(v, earlier)
-	if w.GetOrdered() && max(firstCommit(w), w.GetDoubtedFrom()) != 0 && v.GetFailure() != nil && !v.GetFailure().Is(failure.MaybeUndone) && !isRecalled {
-		w.Transaction.AfterRestore = max(w.GetTransaction().GetAfterRestore(), answer.RestoredAt)
-	}
 }
 
 // undoing returns what has become of an entry's commit.
@@ -79,9 +45,12 @@ func (o *Outbox) noteUndoing(w *wire.QueuedWrite) bool {
 	if !isCommittedInOrder(w) || w.GetRecheck() || o.restores().Latest() < w.GetUndoneBy() {
 		return false
 	}
-	before := w.GetUndoneBy()
-	w.UndoneBy = o.undoing(w).By
-	return w.GetUndoneBy() != before
+	restore := o.undoing(w).By
+	if restore == w.GetUndoneBy() {
+		return false
+	}
+	advance(w, event{cause: restored, restore: restore})
+	return true
 }
 
 // saveUndoings follows the news of a restore. It leaves a failure for the sender's next turn, or for [Outbox.Recheck].

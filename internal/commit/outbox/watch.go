@@ -42,7 +42,6 @@ func (o *Outbox) Await(ctx context.Context, id string) (Write, error) {
 	if !ok {
 		return Write{}, notFound(id)
 	}
-	defer o.want()()
 	if err := o.awaitEntry(ctx, t); err != nil {
 		return Write{}, err
 	}

@@ -12,7 +12,7 @@ import (
 
 // ForOutbox describes the move to the device's outbox. The membership is that from before it.
 func (m Move) ForOutbox(before *wire.Membership, s State) outbox.Move {
-	return outbox.Move{Left: council.History(m.From), Shared: m.lastShared(before, s), Last: m.lastComparable(before, s), Holds: m.Holds}
+	return outbox.Move{Left: council.History(m.From), Entered: council.History(m.To), Shared: m.lastShared(before, s), Last: m.lastComparable(before, s), Holds: m.Holds}
 }
 
 // lastComparable returns the highest position of the history being left that can be compared with those of the next.

@@ -3,10 +3,7 @@ package strand
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"strconv"
-	"strings"
 	"sync/atomic"
 
 	"github.com/strandline/strandline/internal/commit/consensus"
@@ -15,8 +12,6 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/roles/follow"
-	"github.com/strandline/strandline/internal/sql/engine"
-	"github.com/strandline/strandline/internal/sql/sqltext"
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/strands/contact"
@@ -24,7 +19,6 @@ import (
 	"github.com/strandline/strandline/internal/transactions/localtxn"
 	"github.com/strandline/strandline/internal/transactions/txn"
 	"github.com/strandline/strandline/internal/trust/council"
-	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // histories moves the device from one history of the strand to another, and saves what it has to abandon.
@@ -166,43 +160,9 @@ func (h *histories) enter(m arbiter.Move, state *replica.State) error {
 		return err
 	}
 	h.ForgetIndexes()
-	if council.Founder(m.To) == h.Device.Self && installed.History() == council.History(m.To) && installed.Position == m.To.GetOrigin() {
-		h.deferOutbox(installed)
-	}
 	h.contact.Switch(m)
 	h.moved()
 	return nil
-}
-
-// deferOutbox keeps this device's queued writes from being the first commits of its own recovery. That may have to be the
-// restore of a newer export, which would undo them. Other members' wait anyway, until they are given the address.
-// Changes of members don't end the wait, since the admin may have to join first, or remove what was stolen.
-// Nor do changes of the schema, which some of those bring with them.
-func (h *histories) deferOutbox(began *replica.State) {
-	release := h.outbox.Defer()
-	if release == nil {
-		return
-	}
-	tables, history, restored := h.Replica.Watch(), began.History(), began.Roster.Restores.Latest()
-	isInUse := func() bool {
-		r := h.Replica.State().Roster
-		return h.History() != history || r == nil || r.Restores.Latest() != restored || len(r.Active(func(d roster.Device) bool { return d.Storage })) > 1 ||
-			slices.ContainsFunc(tables.Changed(), func(name string) bool {
-				return name != engine.AnyTable && !strings.HasPrefix(name, sqltext.SystemPrefix)
-			})
-	}
-	h.Go(func() {
-		defer release()
-		defer tables.Close()
-		for advanced := h.Advanced().Next(); h.outbox.Deferred() > 0 && !isInUse(); advanced = h.Advanced().Next() {
-			select {
-			case <-advanced:
-			case <-tables.C:
-			case <-h.Context().Done():
-				return
-			}
-		}
-	})
 }
 
 // leave prepares the replica for pages that don't follow from its own. The caller holds the role lock.
@@ -232,13 +192,16 @@ func (h *histories) leave(ctx context.Context) error {
 			return err
 		}
 		h.Log.Warn("the commits that the strand lacks have been saved", "copy", path)
-		resume, err := h.outbox.Recheck(0)
+		recheck := h.outbox.RollBack
+		if state.History() != h.History() {
+			recheck = func() (func(), error) { return h.outbox.Recheck(0) }
+		}
+		resume, err := recheck()
 		defer resume()
 		if err = errors.Join(err, h.noteAbandoned(last)); err != nil {
 			return err
 		}
 		h.ForgetIndexes()
-		h.outbox.Confirm() // a rollback may have taken only dismissed writes
 		defer h.reportLosses()
 		return h.Remember(func(m *wire.Membership) {
 			m.AbandonedCopy, m.Acknowledged, m.VerifiedDisk = wire.Text(path), 0, 0
@@ -289,10 +252,6 @@ func (h *histories) warnings() (warnings []string) {
 	}
 	if h.Membership().GetAbandonedCopy() != "" {
 		warnings = append(warnings, h.copies.Warnings()...)
-	}
-	if waiting := h.outbox.Deferred(); waiting > 0 {
-		warnings = append(warnings, fmt.Sprintf("%d queued writes wait until the recovered strand is written to or given storage, so that restoring a newer export can't undo them. "+
-			"To send them now, wait for one with `strandline outbox`", waiting))
 	}
 	if lost, more := h.outbox.Relisted(); lost > 0 {
 		count := strconv.FormatUint(lost, 10)

@@ -65,7 +65,6 @@ func (r *Router) Receive(from ids.Device, e *wire.Envelope) {
 		r.synced(from, e)
 	case *wire.Envelope_Feed:
 		r.feed.Receive(from, body.Feed)
-		r.contact.Submitter.Outbox.CarryTime()
 	case *wire.Envelope_Follow:
 		r.source.Follow(from, body.Follow)
 		r.seat.Confirm(from, body.Follow)

@@ -109,7 +109,7 @@ func (d Dormant) Resume(strand *member.Strand, own OwnWrites) (_ *Submitter, err
 		JoinedAs:   func() string { return s.Membership().GetMember() },
 		Known:      s.knownPosition,
 		StrandTime: s.Courier.LeaderTime,
-		Uptime:     s.Device.Uptime,
+		History:    s.History,
 		Dormant:    d.outbox,
 	})
 	return s, err
