@@ -177,7 +177,7 @@ func (s *Strand) examine(ctx context.Context, wake bool, absentFellows func() no
 	}
 	findings = append(findings, s.unanswering(status, absent)...)
 	if !isGuest { // a host can do nothing about them
-		status.Warnings = append(status.Warnings, s.strand().Quarantined()...)
+		status.Warnings = slices.Concat(status.Warnings, s.strand().Quarantined(), s.strand().CrowdedByKeys())
 	}
 	for _, warning := range status.Warnings {
 		summary, advice, _ := strings.Cut(warning, ". ")

@@ -25,6 +25,7 @@ const (
 	ErrUndone          = failure.Undone          // the key's transaction committed, and [Strand.Restore] has undone it
 	ErrHistoryGone     = failure.HistoryGone     // the strand doesn't keep that position, or keeps no history
 	ErrMaybeUndone     = failure.MaybeUndone     // it committed, and a restore of a file that names no position may have undone it
+	ErrSpent           = failure.Spent           // not run, since its [Key] is past its life; Error.CommittedAt names any commit under that
 	ErrInviteUsed      = failure.InviteUsed      // another device redeemed the invitation
 	ErrInviteExpired   = failure.InviteExpired   // the invitation is past its expiry
 	ErrInviteInvalid   = failure.InviteInvalid   // the link is damaged, or the invitation was cancelled

@@ -71,6 +71,7 @@ func Deferred() Option { return func(o *options) { o.mayOnlyRead = true } }
 func ForeignKeysOff() Option { return func(o *options) { o.foreignKeysOff = true } }
 
 // Key makes a write safe to repeat: for 30 days, or [Strand.KeyLifetime], the same key from the same member gives the first outcome again.
+// After that it gives [ErrSpent], so give each write a key of its own.
 // Results over 256 KiB last an hour at most, after which a repeat runs nothing and fails with [ErrUnknownOutcome].
 // A repeat that runs other statements, or that is shown other answers, commits nothing and fails with [ErrInvalid].
 func Key(key string) Option { return func(o *options) { o.Key = key } }

@@ -16,12 +16,14 @@ import (
 // WriteState is how far a queued write has got.
 type WriteState string
 
-// A write is Queued until it is Committed exactly once, or Rejected with a reason.
-// After that, [Strand.Restore] can make a Committed one Undone or, if its file names no position, MaybeUndone. Neither is sent again.
+// A write is Queued until it is Committed exactly once, or Rejected with a reason. It is Spent if it was not run because its
+// [Key] was past its life, and then an earlier attempt may have committed.
+// [Strand.Restore] can make a Committed one Undone or, if its file names no position, MaybeUndone. Neither is sent again.
 const (
 	Queued      WriteState = "queued"
 	Committed   WriteState = "committed"
 	Rejected    WriteState = "rejected"
+	Spent       WriteState = "spent"
 	Undone      WriteState = "undone"
 	MaybeUndone WriteState = "maybe_undone"
 )
@@ -32,7 +34,9 @@ type Write struct {
 	State WriteState `json:"state"`
 	// Position is set once the write has committed.
 	Position Position `json:"position,omitempty"`
-	// Code and Reason are set once it is Rejected, Undone or MaybeUndone.
+	// CommittedAt is set if it is Spent, and the strand knows where a transaction committed under its key.
+	CommittedAt Position `json:"committed_at,omitempty"`
+	// Code and Reason are set once it is Rejected, Spent, Undone or MaybeUndone.
 	Code       Code        `json:"code,omitempty"`
 	Reason     string      `json:"reason,omitempty"`
 	Statements []Statement `json:"statements"`
@@ -80,7 +84,7 @@ func (s *Strand) WatchOutbox(ctx context.Context) iter.Seq2[[]Write, error] {
 	}
 }
 
-// Await waits until a write is Committed or Rejected. That works even if the device's disk has since lost the write:
+// Await waits until a write is no longer Queued. That works even if the device's disk has since lost the write:
 // the strand then says that it committed, or sees to it that it never does.
 func (s *Strand) Await(ctx context.Context, id string) (Write, error) {
 	var w outbox.Write
@@ -110,7 +114,7 @@ func writeOf(w outbox.Write) Write {
 		Statements: convert(statements, func(s programs.Statement) Statement { return Statement(s) }),
 	}
 	if reason := failure.From(w.Reason); reason != nil {
-		write.Code, write.Reason = reason.Code, reason.Message
+		write.Code, write.Reason, write.CommittedAt = reason.Code, reason.Message, reason.CommittedAt
 	}
 	return write
 }

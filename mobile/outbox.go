@@ -12,6 +12,8 @@ const (
 	WriteQueued    = "queued"
 	WriteCommitted = "committed"
 	WriteRejected  = "rejected"
+	// It was not run, since its key was past its life. An earlier attempt may have committed.
+	WriteSpent = "spent"
 	// A restore has undone a committed write, or may have. It is not sent again.
 	WriteUndone      = "undone"
 	WriteMaybeUndone = "maybe_undone"
@@ -24,7 +26,9 @@ type Write struct {
 	State string
 	// Position is set once the write is committed.
 	Position int64
-	// Code and Reason are set once it is rejected or undone.
+	// CommittedAt is set if it is spent, and the strand knows where a transaction committed under its key.
+	CommittedAt int64
+	// Code and Reason are set once it is rejected, spent or undone.
 	Code   string
 	Reason string
 
@@ -58,7 +62,7 @@ func (o *Outbox) Write(i int) (*Write, error) {
 
 func writeOf(w strandline.Write) *Write {
 	return &Write{
-		ID: w.ID, Key: w.Key, State: string(w.State), Position: int64(w.Position),
+		ID: w.ID, Key: w.Key, State: string(w.State), Position: int64(w.Position), CommittedAt: int64(w.CommittedAt),
 		Code: string(w.Code), Reason: w.Reason, statements: w.Statements,
 	}
 }

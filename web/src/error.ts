@@ -8,6 +8,7 @@ export class StrandlineError extends Error implements Failure {
   declare readonly sqlite?: number
   declare readonly statement?: number
   declare readonly retryAfterMs?: number
+  declare readonly committedAt?: number
 
   constructor({ message, ...details }: Failure) {
     super(message)

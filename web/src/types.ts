@@ -30,7 +30,7 @@ export interface Result<Row = Record<string, Value>> {
 
 export type Code =
   | 'conflict' | 'rejected' | 'sql' | 'forbidden' | 'removed' | 'no_quorum' | 'unknown_outcome' | 'catching_up'
-  | 'snapshot_expired' | 'undone' | 'maybe_undone' | 'invite_used' | 'invite_expired' | 'invite_invalid' | 'too_large'
+  | 'snapshot_expired' | 'undone' | 'maybe_undone' | 'spent' | 'invite_used' | 'invite_expired' | 'invite_invalid' | 'too_large'
   | 'overloaded' | 'disk_full' | 'upgrade_required' | 'frozen' | 'not_found' | 'invalid' | 'internal'
   | 'cancelled' | 'not_persistent' | 'unsupported'
 
@@ -44,12 +44,15 @@ export interface Failure {
   /** The statement that failed, counted from 1. */
   statement?: number
   retryAfterMs?: number
+  /** After `spent`, where a transaction committed under the key, if the strand knows of one. */
+  committedAt?: number
 }
 
 /** A queued write, or a transaction whose outcome was unknown. */
 export interface Write {
   id: string
-  state: 'queued' | 'committed' | 'rejected' | 'undone' | 'maybe_undone'
+  /** A write is `spent` if it was not run because its key was past its life. An earlier attempt may have committed. */
+  state: 'queued' | 'committed' | 'rejected' | 'spent' | 'undone' | 'maybe_undone'
   /**
    * Neither it nor any attempt under its key has ever left this browser. Any other queued write may have committed already.
    * That says nothing of an attempt by another device.
@@ -59,7 +62,7 @@ export interface Write {
   key?: string
   /** That of its commit. */
   position?: number
-  /** Why it was rejected or undone. */
+  /** Why it was rejected, spent or undone. */
   reason?: Failure
   queuedAt?: Date
   expires?: Date

@@ -84,7 +84,7 @@ var finalCodes = map[string][]failure.Code{
 	"migrate": {failure.Invalid}, "cancel": nil, "join": join.Verdicts,
 }
 
-var verdicts = []failure.Code{failure.Rejected, failure.SQL, failure.Forbidden, failure.Invalid, failure.InviteUsed, failure.Undone, failure.MaybeUndone}
+var verdicts = []failure.Code{failure.Rejected, failure.SQL, failure.Forbidden, failure.Invalid, failure.InviteUsed, failure.Undone, failure.MaybeUndone, failure.Spent}
 
 // doubtIfRepeated words the failure of a change that an earlier worker may have made.
 func (c call) doubtIfRepeated(op string, err error) error {

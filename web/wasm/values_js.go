@@ -253,7 +253,7 @@ func failureTo(err error) any {
 		return object{"code": "cancelled", "message": "the call was cancelled, and has changed nothing"}
 	}
 	return object{
-		"code": string(e.Code), "message": err.Error(), "id": unlessZero(e.ID),
+		"code": string(e.Code), "message": err.Error(), "id": unlessZero(e.ID), "committedAt": unlessZero(e.CommittedAt),
 		"sqlite": unlessZero(e.SQLite), "statement": unlessZero(e.Statement), "retryAfterMs": unlessZero(e.RetryAfter.Milliseconds()),
 	}
 }

@@ -42,7 +42,7 @@ const reasons = { over_limit: 'over your credit limit', bad_payee: 'they are not
 const explain = ({ message }: Failure) => Object.entries(reasons).find(([code]) => message.includes(code))?.[1] ?? message
 
 /** A write whose commit may stand must not pass for one that was declined, or the member would make it again. */
-const endings: Partial<Record<Write['state'], string>> = { undone: 'taken back', maybe_undone: 'perhaps taken back' }
+const endings: Partial<Record<Write['state'], string>> = { spent: 'not sent again', undone: 'taken back', maybe_undone: 'perhaps taken back' }
 const endingOf = (write: Write) => endings[write.state] ?? 'declined'
 
 function row(id: string, { name }: Member, title: string, detail: (Node | string)[], end: Node | string = '', className = '') {

@@ -63,6 +63,9 @@ func (s *Server) jsonRoutes() map[string]handler {
 		"POST" + strand + "/withdraw":    with(withdraw),
 		"GET" + strand + "/key-lifetime": keyLifetime,
 		"PUT" + strand + "/key-lifetime": with(setKeyLifetime),
+		"GET" + strand + "/forget-keys":  forgetsKeys,
+		"PUT" + strand + "/forget-keys":  with(keepForgettingKeys),
+		"POST" + strand + "/forget-keys": with(forgetKeys),
 
 		"POST /v1/migrate":                  with(s.migrateAll),
 		"POST" + strand + "/migrate":        with(migrate),

@@ -104,7 +104,7 @@ running, and use "create" or "join" in another terminal.`,
 	group("Running", a.nodeCommand(), a.guestsCommand(), a.poolCommand(), a.relayCommand(), a.devCommand(), a.demoCommand())
 	group("Strands", a.createCommand(), a.joinCommand(), a.strandsCommand(), a.relaysCommand(), a.hostsCommand(),
 		a.copyCommand(), a.leaveCommand(), a.forgetCommand())
-	group("Data", a.sqlCommand(), a.watchCommand(), a.outboxCommand(), a.keyLifetimeCommand(), a.exportCommand(), a.restoreCommand(), a.backupCommand())
+	group("Data", a.sqlCommand(), a.watchCommand(), a.outboxCommand(), a.keyLifetimeCommand(), a.forgetKeysCommand(), a.exportCommand(), a.restoreCommand(), a.backupCommand())
 	group("History", a.historyCommand(), a.logCommand(), a.undoCommand())
 	group("Schema", a.migrateCommand(), a.signCommand(), a.migrationKeyCommand())
 	group("Members", a.inviteCommand(), a.invitationsCommand(), a.revokeCommand(), a.membersCommand(), a.grantCommand(), a.roleCommand(),

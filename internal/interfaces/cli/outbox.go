@@ -20,6 +20,7 @@ func (a *app) outboxCommand() *cobra.Command {
 		Short: "List queued writes and their outcomes",
 		Long: `Lists the writes made with "sql --queue", and those whose outcome was unknown. Each ends
 committed, exactly once, or rejected with a reason, and stays listed until it is dismissed.
+One whose key was past its life ends spent: it was not run, but an earlier attempt may have been.
 
   cancel ID    asks that it be rejected, which may come too late
   dismiss ID   drops a settled write from the list
@@ -70,7 +71,7 @@ func outcome(w client.Write) string {
 	switch w.State {
 	case strandline.Committed:
 		return fmt.Sprint("committed at position ", w.Position, when(w.Reason != "", ", but "+w.Reason))
-	case strandline.Rejected, strandline.Undone, strandline.MaybeUndone:
+	case strandline.Rejected, strandline.Spent, strandline.Undone, strandline.MaybeUndone:
 		return strings.ReplaceAll(string(w.State), "_", " ") + ": " + w.Reason
 	default:
 		return string(w.State)

@@ -23,7 +23,7 @@ func keyOr(given string) string { return cmp.Or(given, wire.DirectKey+rand.Text(
 func queueingKeyOr(given string) string { return cmp.Or(given, wire.AutomaticKey+rand.Text()) }
 
 // verdicts are the errors that speak for a key. Any other speaks only for its own attempt.
-var verdicts = []failure.Code{failure.Rejected, failure.SQL, failure.Forbidden, failure.TooLarge, failure.Invalid}
+var verdicts = []failure.Code{failure.Rejected, failure.SQL, failure.Forbidden, failure.TooLarge, failure.Invalid, failure.Spent, failure.Undone, failure.MaybeUndone}
 
 // settle follows a write that ended with err. If that says nothing of the write, it calls again until there is a verdict,
 // with whichever node then runs in the data folder. hint says how to find out later.

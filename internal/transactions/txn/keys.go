@@ -62,10 +62,15 @@ func (t *Tx) Explain(ctx context.Context, err error) error {
 	switch outcome := t.manager.submitter.checkKey(ctx, t.options.Key, failed); {
 	case outcome == nil || errors.Is(outcome, failure.Rejected):
 		return err
-	case errors.Is(outcome, failure.Invalid) || failure.IsUndone(outcome):
+	case isKeysOutcome(outcome):
 		return outcome
 	}
 	return failure.OfOneAttempt(err)
+}
+
+// isKeysOutcome reports whether an answer to a question says that an earlier transaction has, or may have, committed under the key.
+func isKeysOutcome(err error) bool {
+	return errors.Is(err, failure.Invalid) || errors.Is(err, failure.Spent) || failure.IsUndone(err)
 }
 
 // checkKey fails unless a key is known to have no outcome, or a commit that went on from a failed statement with the given
@@ -124,7 +129,7 @@ func (s *Submitter) answerRemoved(ctx context.Context, tx *wire.Transaction) (Re
 		if err == nil && !s.own.Acknowledge(ctx, s.indexOfEarlier(receipt.Position, receipt.Index)) { // stale reads must say that they lack it, after a crash too
 			return Receipt{}, failure.New(failure.UnknownOutcome, "the transaction committed at position %d, but %v", receipt.Position, errDiskHoldsVerdict)
 		}
-		if err == nil || errors.Is(err, failure.UnknownOutcome) || errors.Is(err, failure.Invalid) || failure.IsUndone(err) {
+		if err == nil || errors.Is(err, failure.UnknownOutcome) || isKeysOutcome(err) {
 			return receipt, err
 		}
 	}

@@ -62,12 +62,17 @@ type Error struct {
 	Statement int `json:"statement,omitempty"`
 	// RetryAfterMs is how long to stay away after an overloaded error.
 	RetryAfterMs int64 `json:"retry_after_ms,omitempty"`
+	// CommittedAt is where a transaction committed under a key that is spent.
+	CommittedAt uint64 `json:"committed_at,omitempty"`
 }
 
 // FailureFrom describes err.
 func FailureFrom(err error) Failure {
 	f := failure.Reported(err)
-	return Failure{Error{Code: f.Code, Message: f.Message, ID: f.ID, RecoveryKey: f.RecoveryKey, Statement: f.Statement, RetryAfterMs: f.RetryAfter.Milliseconds()}}
+	return Failure{Error{
+		Code: f.Code, Message: f.Message, ID: f.ID, RecoveryKey: f.RecoveryKey, Statement: f.Statement,
+		RetryAfterMs: f.RetryAfter.Milliseconds(), CommittedAt: f.CommittedAt,
+	}}
 }
 
 // Err is the inverse of FailureFrom.
@@ -75,7 +80,7 @@ func (f Failure) Err() error {
 	e := f.Error
 	return &failure.Error{
 		Code: e.Code, Message: e.Message, ID: e.ID, RecoveryKey: e.RecoveryKey, Statement: e.Statement,
-		RetryAfter: time.Duration(e.RetryAfterMs) * time.Millisecond,
+		RetryAfter: time.Duration(e.RetryAfterMs) * time.Millisecond, CommittedAt: e.CommittedAt,
 	}
 }
 

@@ -4,3 +4,8 @@ package jsonapi
 type KeyLifetime struct {
 	Seconds int32 `json:"seconds"`
 }
+
+// Forgetting is the standing order to forget idempotency keys once they are spent.
+type Forgetting struct {
+	Always *bool `json:"always"`
+}
