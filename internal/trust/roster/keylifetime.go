@@ -19,6 +19,8 @@ const (
 // KeyLifetime is how long an idempotency key that is used now will be remembered.
 func (r *Roster) KeyLifetime() time.Duration { return cmp.Or(r.keyLifetime, DefaultKeyLifetime) }
 
+// Only a leader below level 4 reads the eras. One may lead again until the level has risen, so they must stay true.
+
 // keyEra tells of keys that were used before their lifetime was lengthened: none lasts less than lifeMs, or beyond endMs.
 type keyEra struct{ lifeMs, endMs int64 }
 
@@ -56,31 +58,12 @@ type longerKeys struct{ lifeMs, endMs int64 }
 
 const timeToTakeBack = time.Hour
 
-// KeyPatience is how long a queued write that has a key may wait, and so how long keys are kept past their expiry.
-func (r *Roster) KeyPatience(now time.Time) time.Duration {
+// keyPatience is how long such a leader lets a keyed write wait, and so how long it keeps keys past their expiry.
+func (r *Roster) keyPatience(now time.Time) time.Duration {
 	if now.UnixMilli() < r.longerKeys.endMs {
 		return time.Duration(r.longerKeys.lifeMs) * time.Millisecond
 	}
 	return r.KeyLifetime()
-}
-
-// KeyPatienceSince is at most the least that [Roster.KeyPatience] has been from a time until now.
-func (r *Roster) KeyPatienceSince(t, now time.Time) time.Duration {
-	return r.shorterKeys.least(t, r.KeyPatience(now))
-}
-
-// KeyLifetimeSince is the shortest life of any key that has been remembered since a time, but for lives that were taken back.
-func (r *Roster) KeyLifetimeSince(t time.Time) time.Duration {
-	return r.shorterKeys.least(t, r.KeyLifetime())
-}
-
-func (s shorterKeys) least(t time.Time, life time.Duration) time.Duration {
-	for _, era := range s {
-		if t.UnixMilli() <= era.endMs {
-			life = min(life, time.Duration(era.lifeMs)*time.Millisecond)
-		}
-	}
-	return life
 }
 
 // LeastKeyLifetime is at most the shortest that keys have ever had. isDefault says that they have had no other.
@@ -113,7 +96,7 @@ func (c *change) setKeyLifetime(ms int64) error {
 	if ms < MinKeyLifetime.Milliseconds() || ms > DefaultKeyLifetime.Milliseconds() {
 		return failure.New(failure.Invalid, "an idempotency key may last from an hour to 30 days")
 	}
-	old := c.KeyPatience(c.Now)
+	old := c.keyPatience(c.Now)
 	if c.longerKeys = (longerKeys{}); ms > old.Milliseconds() {
 		c.shorterKeys = c.shorterKeys.with(old, c.Now)
 	} else if ms < old.Milliseconds() {
