@@ -140,8 +140,8 @@ func TestAQueuedWriteNeverRunsAsTheDevicesEarlierMember(t *testing.T) {
 }
 
 func TestALostCommitIsSentAgainOnlyWhileARepeatSinceTheRecoveryWouldBeKnown(t *testing.T) {
-	for _, late := range []bool{false, true} {
-		t.Run(fmt.Sprint("late: ", late), func(t *testing.T) {
+	for _, way := range []string{"soon", "late", "after a forgetting"} {
+		t.Run(way, func(t *testing.T) {
 			inClub(t, func(c *club) {
 				c.apart.Clear()
 				must(c.server.SetKeyLifetime(c.Context(), time.Hour))
@@ -150,14 +150,18 @@ func TestALostCommitIsSentAgainOnlyWhileARepeatSinceTheRecoveryWouldBeKnown(t *t
 				id := c.ends(c.queue(strandline.Key("rent")), strandline.Committed)
 				c.phone.Suspend()
 				time.Sleep(2 * time.Hour)
-				address, want := c.recover(), strandline.Committed
-				if late {
+				address, want, paid := c.recover(), strandline.Committed, "[[1]]"
+				if way != "soon" {
 					time.Sleep(2 * time.Hour)
-					want = strandline.Rejected
+				}
+				if way == "after a forgetting" {
+					must(c.admin.ForgetKeys(c.Context()))
+					want, paid = strandline.Spent, "[[0]]"
 				}
 				c.phone.Resume()
 				c.follow(address)
 				c.ends(id, want)
+				c.shows(c.admin, payments, paid)
 			})
 		})
 	}

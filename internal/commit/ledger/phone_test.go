@@ -111,6 +111,7 @@ func (w *world) write(p *phone, a *attempt) {
 		return
 	}
 	v := w.submit(p.id, &wire.Submit{Incarnation: p.incarnation + 1, Floor: 1, Transactions: []*wire.Transaction{a.transaction(p.direct)}})[p.direct]
+	w.trace("%+v gets %v", *a, v)
 	w.observe([]*attempt{a}, []*wire.Verdict{v})
 	if w.judge(a, v, false); a.amount == withdrawal && v.GetFailure().Is(failure.Rejected) {
 		w.withdrawn[a.name] = w.step
@@ -155,6 +156,7 @@ func (w *world) send(p *phone) {
 			break
 		}
 		e := batch[i]
+		w.trace("level %d sends %v, and gets %v", p.level, m.GetTransactions()[i], v)
 		// Below level 4 a cancellation doesn't say when its write was made.
 		if w.judge(e.attempt, v, p.level < level.Ledger && m.GetTransactions()[i].GetCancel()); areLost {
 			continue

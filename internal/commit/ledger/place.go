@@ -26,6 +26,9 @@ type Queue struct {
 	LatestCommit uint64
 	// NextMadeAfter is a position that had committed before its next write was queued, or [Present] if none has been judged at this level.
 	NextMadeAfter uint64
+	// Forked is the highest position that a device can have kept from another history, where it may have made commits that this one lacks.
+	// Position is the strand's. A higher one is of commits that a rollback has lost.
+	Forked, Position uint64
 }
 
 // Place is [Place] for that device's next write. isLast says that it had no other when it sent this one, and next is the new NextMadeAfter.
@@ -34,15 +37,18 @@ func (q Queue) Place(tx *wire.Transaction, isLast bool, horizon roster.Forgettin
 		return q.NextMadeAfter, q.NextMadeAfter
 	}
 	known := tx.GetUnknownFrom() - 1
-	if madeAfter = known; known <= q.LatestCommit {
+	mayBeLostCommit := known <= q.Forked || known > q.Position
+	switch {
+	case known > q.LatestCommit && !mayBeLostCommit:
+		madeAfter = known
+	case mayBeLostCommit && q.NextMadeAfter == Present:
+	// The write before may have been judged at level 3, which noted nothing. A date can't show that a write is new, but can that it is old.
+	case tx.GetQueuedMs() != 0 && tx.GetQueuedMs()/1000 < horizon.SpentBy:
+	default:
 		madeAfter = min(known, q.NextMadeAfter)
-		// The write before may have been judged at level 3, which noted nothing. Its date can't show that a write is new, but can that it is old.
-		if tx.GetQueuedMs() != 0 && tx.GetQueuedMs()/1000 < horizon.SpentBy {
-			madeAfter = 0
-		}
 	}
 	if isLast {
-		return madeAfter, known
+		return madeAfter, min(known, q.Position)
 	}
 	return madeAfter, madeAfter
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/commit/ledger"
+	"github.com/strandline/strandline/internal/trust/council"
 )
 
 // A session keeps one run's queued writes in order, and the outbox sends one run after another. An outbox that comes back
@@ -43,7 +44,15 @@ func (h *head) placeInOldQueue(j *job) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	queue := ledger.Queue{LatestCommit: row.GetLatestCommit(), NextMadeAfter: ledger.Present}
+	queue := ledger.Queue{LatestCommit: row.GetLatestCommit(), NextMadeAfter: ledger.Present, Position: h.position}
+	for _, c := range h.Replica.State().Config.GetCouncils() {
+		if council.IsRecovery(c) {
+			queue.Forked = max(queue.Forked, c.GetOrigin())
+		}
+	}
+	for _, choice := range h.roster.Closure.GetKept() {
+		queue.Forked = max(queue.Forked, choice.GetVoters().GetAdoptedPosition())
+	}
 	if row.NextMadeAfter != nil {
 		queue.NextMadeAfter = row.GetNextMadeAfter()
 	}

@@ -49,7 +49,15 @@ func TestAShorterLifeAppliesOnlyToLaterKeys(t *testing.T) {
 		after(80 * time.Minute)
 		pay("third", "long", "second")
 		phone.wantCount(strand.Fresh, 4)
-		pay("short")
+		if err := submit(phone, strand.Request{Program: phone.program(increment), Key: "short"}); !errors.Is(err, failure.Spent) {
+			c.Errorf("after its life, the key gave %v", err)
+		}
+		if err := submit(phone, strand.Request{Op: roster.ForgetKeys()}); !errors.Is(err, failure.Forbidden) {
+			c.Errorf("a member that is no admin got %v", err)
+		}
+		phone.wantCount(strand.Fresh, 4)
+		c.must(submit(admin, strand.Request{Op: roster.ForgetKeys()}))
+		pay("short", "third", "long", "second")
 		phone.wantCount(strand.Fresh, 5)
 	})
 }
@@ -76,6 +84,7 @@ func TestAResendThatOutlivesItsKeyPaysOnce(t *testing.T) {
 				}
 				time.Sleep(time.Minute)
 				admin.mustExec("CREATE TABLE later(a)")
+				c.must(admin.op(roster.ForgetKeys()))
 				_, err := admin.strand().Submit(c.Context(), strand.Request{Program: admin.program("DROP TABLE later"), Key: "later"})
 				if kept := admin.keysInFirstPage(); err != nil || kept != 1 {
 					c.Fatalf("%d keys are kept: %v", kept, err)

@@ -80,6 +80,8 @@ func TestKeysDatedByAFastClockDoNotKeepLaterOnes(t *testing.T) {
 		pay("fast", 3)
 		pay("new", 10)
 		leader.wantCount(strand.Fresh, 3+3+10+10)
+		c.must(leader.op(roster.ForgetKeys()))
+		pay("fast", 3)
 		pay("old", 10)
 		leader.wantCount(strand.Fresh, 3+3+10+10+10)
 	})

@@ -62,8 +62,6 @@ type Roster struct {
 	listsNoCopy bool
 	// keyLifetime is 0 until an admin has chosen one.
 	keyLifetime time.Duration
-	shorterKeys shorterKeys
-	longerKeys  longerKeys
 	// otherRoles are all but the default one, and listsRoles says that the table of who has which exists.
 	otherRoles map[string]caps.Set
 	listsRoles bool

@@ -168,8 +168,6 @@ func (r *Roster) addSettings(w *row) {
 	r.Closure, r.promoted = closure, s.Promoted
 	r.Restores = decodeRestores(s.Restores)
 	r.Pool, r.Pooled = pool.Decode(s.Pool), decodePooled(s.Pooled)
-	r.shorterKeys = shorterKeysOf(s.ShorterKeyLifetimeMs, s.ShorterKeysEndMs)
-	r.longerKeys = longerKeys{s.LongerKeyLifetimeMs, s.LongerKeysEndMs}
 	r.keyLifetime = time.Duration(s.KeyLifetimeMs) * time.Millisecond
 	r.Forgettings, r.ForgetsKeys = decodeForgettings(s.Forgettings), s.ForgetsKeys
 	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
@@ -234,8 +232,6 @@ func (r *Roster) saveSettings(s programs.System) error {
 	m.Closure, m.Promoted = r.encodeClosure(), r.promoted
 	m.Pool, m.Pooled = r.Pool.Encode(), r.Pooled.encode()
 	m.Restores, m.KeyLifetimeMs = r.Restores.encode(), r.keyLifetime.Milliseconds()
-	m.ShorterKeyLifetimeMs, m.ShorterKeysEndMs = r.shorterKeys.columns()
-	m.LongerKeyLifetimeMs, m.LongerKeysEndMs = r.longerKeys.lifeMs, r.longerKeys.endMs
 	m.Forgettings, m.ForgetsKeys = r.Forgettings.encode(), r.ForgetsKeys
 	r.saveRoles(m)
 	r.Migrations.save(m)
