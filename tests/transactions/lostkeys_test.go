@@ -25,6 +25,7 @@ func TestAQueuedRepeatPaysOnceThoughTheClockWasFastOnlyOffline(t *testing.T) {
 		ctx, pay, key := e.Context(), testkit.Statements("INSERT INTO payments VALUES (1)"), strandline.Key("rent")
 		must(e.Voter.Exec(ctx, "CREATE TABLE payments(coins)"))
 		must(e.Voter.SetKeyLifetime(ctx, time.Hour))
+		must(e.Voter.KeepForgettingKeys(ctx, true))
 		nowhere := simnet.New(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return 0, true })
 		payments := func(fast time.Duration) int {
 			must(e.Voter.Exec(ctx, "DELETE FROM payments"))
@@ -111,6 +112,7 @@ func queueBetweenReboots(t *testing.T, use func(*testkit.Errands, *strandline.St
 		ctx, disk := e.Context(), vfs.NewMem()
 		must(e.Voter.Exec(ctx, "CREATE TABLE payments(coins)"))
 		must(e.Voter.SetKeyLifetime(ctx, time.Hour))
+		must(e.Voter.KeepForgettingKeys(ctx, true))
 		phone := e.OpenOn(disk, nil)
 		club := must(phone.Join(ctx, e.Link(strandline.InviteOptions{Can: "write"}), strandline.JoinOptions{}))
 		use(e, club)
