@@ -14,12 +14,15 @@ npx tsc -p ../examples/tallyfield/web
 (cd .. && web/node_modules/.bin/eslint --config web/eslint.config.js web/src web/test examples/tallyfield/web)
 go build -o "$outside/bin/" ../cmd/strandline ../examples/tallyfield
 
-# The last release's package, whose page upgrade.test.ts visits first.
-mkdir "$outside/released"
-git -C .. archive b063cec2 | tar -x -C "$outside/released"
-cp -a node_modules "$outside/released/web"
-ln -s .. "$outside/released/web/node_modules/strandline"
-(cd "$outside/released/web" && GOFLAGS=-trimpath npm run build)
+# Earlier releases' packages, whose pages upgrade.test.ts visits first.
+export WEB_RELEASES="b063cec2 a54737ec"
+for release in $WEB_RELEASES; do
+	mkdir "$outside/$release"
+	git -C .. archive "$release" | tar -x -C "$outside/$release"
+	cp -a node_modules "$outside/$release/web"
+	ln -s .. "$outside/$release/web/node_modules/strandline"
+	(cd "$outside/$release/web" && GOFLAGS=-trimpath npm run build)
+done
 
 export CHECKOUT=$PWD/.. PATH=$outside/bin:$PATH
 cp -a test/. package.json package-lock.json node_modules "$outside"
@@ -29,7 +32,9 @@ npm pkg delete exports peerDependencies scripts
 npm install --no-audit --no-fund --prefer-offline ./strandline-*.tgz
 npx tsc
 npx vite build --logLevel warn
-npx vite build released/web/test --logLevel warn --emptyOutDir --base /released/ --outDir "$outside/dist/released"
+for release in $WEB_RELEASES; do
+	npx vite build "$release/web/test" --logLevel warn --emptyOutDir --base "/$release/" --outDir "$outside/dist/$release"
+done
 
 tests=()
 for name in "$@"; do tests+=("out/$name.test.js"); done

@@ -63,14 +63,17 @@ func (o *Outbox) listedMember() string {
 	return ""
 }
 
-// nameAuthor adds what only the history that is being left can say of an entry, and reports whether that was news.
-func (o *Outbox) nameAuthor(w *wire.QueuedWrite) bool {
-	member := o.listedMember()
-	if !w.GetOrdered() || w.GetFormer() || w.GetTransaction().GetQueuedBy() != "" || member == "" {
-		return false
+// noteLeaving adds what only the history that is being left can say of an entry, and reports whether that was news.
+// The next has its commits up to shared.
+func (o *Outbox) noteLeaving(w *wire.QueuedWrite, shared uint64) bool {
+	changed := o.noteUndoing(w)
+	if member := o.listedMember(); w.GetOrdered() && !w.GetFormer() && w.GetTransaction().GetQueuedBy() == "" && member != "" {
+		w.Transaction.QueuedBy, changed = member, true
 	}
-	w.Transaction.QueuedBy = member
-	return true
+	if !w.GetOrdered() && stageOf(w) == toCancel && w.GetDoubtedFrom() == 0 && !w.GetChangesMembers() {
+		w.DoubtedFrom, changed = shared+1, true
+	}
+	return changed
 }
 
 // addOrigin completes the transaction that is about to be sent for an entry.
@@ -79,6 +82,9 @@ func (o *Outbox) addOrigin(w *wire.QueuedWrite, tx *wire.Transaction) {
 	tx.MadeAfter, tx.QueuedBy, tx.CommittedAt = o.madeAfter(w), own.GetQueuedBy(), firstCommit(w)
 	if own.GetExpiresMs() != 0 && !tx.GetCancel() {
 		tx.Clock = o.Now().Unix()
+	}
+	if own.GetKey() == "" && !w.GetOrdered() { // a leader below level 4 has no other sign that a restored file may hold it
+		tx.CommittedAt = cmp.Or(tx.GetCommittedAt(), w.GetDoubtedFrom())
 	}
 	o.addDates(w, tx)
 }

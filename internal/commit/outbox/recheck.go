@@ -41,8 +41,7 @@ func (o *Outbox) recheck(after uint64, reused bool) (resume func(), err error) {
 	var anyChanged bool
 	var entries []*wire.QueuedWrite
 	err = o.each(func(ordinal uint64, w *wire.QueuedWrite) {
-		v, changed := w.GetVerdict(), o.noteUndoing(w)
-		changed = o.nameAuthor(w) || changed
+		v, changed := w.GetVerdict(), o.noteLeaving(w, after)
 		if reused && o.madeAfter(w).GetPosition() > after {
 			w.Transaction.MadeAfter, changed = &wire.Moment{History: o.history(), Position: after}, true
 		}
