@@ -19,3 +19,19 @@ func TestAwaitGivesTheVerdictOfAQueuedWriteOrOfADoubtThatTheDiskNeverTook(t *tes
 	equal(t, must(p.phone.Await(unsent+"-unrecorded", patience)).State, mobile.WriteRejected)
 	equal(t, states(p.phone), "committed rejected")
 }
+
+func TestAKeyedWriteThatWaitsThroughAForgettingIsSpent(t *testing.T) {
+	p := startPair(t)
+	must(p.server.KeepForgettingKeys(true))
+	equal(t, must(p.phone.ForgetsKeys("fresh")), true)
+	p.phoneNode.Suspend()
+	batch := mobile.NewBatch().Add(take(1))
+	batch.Key = "rent"
+	id := must(p.phone.Queue(batch))
+	must(p.server.ForgetKeys())
+	p.phoneNode.Resume()
+	w := must(p.phone.Await(id, patience))
+	equal(t, w.State, mobile.WriteSpent)
+	equal(t, w.Code, "spent")
+	equal(t, coins(p.phone, "fresh"), int64(10))
+}

@@ -16,11 +16,12 @@ import (
 // keyedRoles names the folders in a fixture of keyed writes.
 var keyedRoles = []string{"leader", "follower-1", "follower-2", "phone", "no-copy"}
 
-// TestKeyedWritesOfEveryReleaseCountOnce starts the outboxes that each release left after a power cut, both at once and when
-// their keys' lives are long over. Add a fixture whenever a format changes, and never rewrite one.
+// TestKeyedWritesOfEveryReleaseCountOnce starts the outboxes that each release left after a power cut. The strand is upgraded, and its phones
+// return, at once or when their keys' lives are long over. Add a fixture whenever a format changes, and never rewrite one.
 func TestKeyedWritesOfEveryReleaseCountOnce(t *testing.T) {
-	for _, later := range []time.Duration{0, 3 * roster.DefaultKeyLifetime} {
-		testFixtures(t, "testdata/keyed", 3, 1, (*cluster).writeKeyedFixture, func(c *cluster, file string) { c.checkKeyedFixture(file, later) })
+	const long = 3 * roster.DefaultKeyLifetime
+	for _, after := range [][2]time.Duration{{0, 0}, {0, long}, {long, long}} {
+		testFixtures(t, "testdata/keyed", 3, 1, (*cluster).writeKeyedFixture, func(c *cluster, file string) { c.checkKeyedFixture(file, after[0], after[1]) })
 		if *newFixture != "" {
 			return
 		}
@@ -62,29 +63,38 @@ func (c *cluster) writeKeyedFixture(file string) {
 	c.must(errors.Join(archive.Close(), out.Close()))
 }
 
-func (c *cluster) checkKeyedFixture(file string, later time.Duration) {
+func (c *cluster) checkKeyedFixture(file string, upgraded, later time.Duration) {
 	archive, err := zip.OpenReader(file)
 	c.must(err)
 	defer archive.Close()
-	start := func(roles []string) {
+	start := func(roles []string, after time.Duration) {
 		for _, role := range roles {
 			folder, err := fs.Sub(archive, role)
 			c.must(err)
 			d := &device{cluster: c, name: role, fs: c.unpack(folder)}
-			d.clockError.Store(int64(later))
+			d.clockError.Store(int64(after))
 			c.devices = append(c.devices, d)
 			d.start()
 		}
 	}
-	start(keyedRoles[:3])
+	start(keyedRoles[:3], upgraded)
 	c.devices[0].awaitFresh(8)
+	c.devices[0].mustExec("UPDATE t SET pad = 1")
 	time.Sleep(time.Minute)
-	start(keyedRoles[3:])
-	repeat := outbox.Committed
-	if later > 0 {
-		repeat = outbox.Spent
+	for _, d := range c.devices {
+		d.clockError.Store(int64(later))
 	}
-	want := map[string]outbox.State{"settled": outbox.Committed, "unheard": outbox.Committed, "direct": repeat, "dismissed": repeat, "new": outbox.Committed, "lost": outbox.Rejected}
+	time.Sleep(time.Minute)
+	start(keyedRoles[3:], later)
+	want, count := map[string]outbox.State{
+		"settled": outbox.Committed, "unheard": outbox.Committed, "direct": outbox.Committed, "dismissed": outbox.Committed, "new": outbox.Committed, "lost": outbox.Rejected,
+	}, int64(10)
+	if later > 0 {
+		want["direct"], want["dismissed"] = outbox.Spent, outbox.Spent
+	}
+	if upgraded > 0 { // the earlier release may have dropped their keys by then
+		want["new"], want["lost"], count = outbox.Spent, outbox.Spent, 8
+	}
 	for _, phone := range c.devices[3:] {
 		c.must(phone.strand().Outbox().Drain(c.Context()))
 		writes, err := phone.strand().Outbox().List()
@@ -93,9 +103,9 @@ func (c *cluster) checkKeyedFixture(file string, later time.Duration) {
 		}
 		for _, w := range writes {
 			if w.State != want[w.Key] {
-				c.Errorf("%s, %v later: %s has %+v, want %s", file, later, phone.name, w, want[w.Key])
+				c.Errorf("%s, after %v and %v: %s has %+v, want %s", file, upgraded, later, phone.name, w, want[w.Key])
 			}
 		}
 	}
-	c.devices[0].wantCount(strand.Fresh, 10)
+	c.devices[0].wantCount(strand.Fresh, count)
 }

@@ -33,8 +33,14 @@ func startDevice(t testing.TB, relays ...string) *device {
 
 func startDeviceIn(t testing.TB, dir string, relays ...string) *device {
 	t.Helper()
-	d := &device{dir: dir}
-	d.node = must(strandline.Open(strandline.Config{Dir: d.dir, Relays: relays, Listen: "127.0.0.1:0"}))
+	return startDeviceWith(t, strandline.Config{Dir: dir, Relays: relays})
+}
+
+func startDeviceWith(t testing.TB, c strandline.Config) *device {
+	t.Helper()
+	d := &device{dir: c.Dir}
+	c.Listen = "127.0.0.1:0"
+	d.node = must(strandline.Open(c))
 	d.serve()
 	t.Cleanup(func() {
 		d.Close()
