@@ -97,8 +97,10 @@ func (o *Outbox) LeaveHistory(m Move) error {
 		return err
 	}
 	err = o.each(func(ordinal uint64, w *wire.QueuedWrite) {
-		w.Transaction.MadeAfter, w.QueuedAfter = m.place(o.madeAfter(w)), min(w.GetQueuedAfter(), last)
-		batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
+		if awaitsVerdict(w) || w.GetQueuedAfter() > last { // any other has committed in both histories
+			w.Transaction.MadeAfter, w.QueuedAfter = m.place(o.madeAfter(w)), min(w.GetQueuedAfter(), last)
+			batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
+		}
 	})
 	if err != nil {
 		return err
