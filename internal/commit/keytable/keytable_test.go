@@ -338,3 +338,21 @@ func TestAPageOfLevelTwoKeepsItsHalfDigestsBesideWholeOnes(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkAddForYears keeps every key, of which a sixtieth are live.
+func BenchmarkAddForYears(b *testing.B) {
+	const keys = 200_000
+	r := newRig(b)
+	r.keepsKeys = true
+	add := func(n int) {
+		r.now = r.now.Add(60 * month / keys)
+		r.add(memberID(n%20), fmt.Sprint(n), payment(n), month)
+	}
+	for n := range keys {
+		add(n)
+	}
+	for n := keys; b.Loop(); n++ {
+		add(n)
+	}
+	b.ReportMetric(float64(r.bytesInUse())/float64(keys+b.N), "bytes/key")
+}

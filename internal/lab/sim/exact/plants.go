@@ -15,6 +15,7 @@ var plants = map[string][]edit{
 	"early-before-synced":      {{"internal/commit/consensus/synced.go", "g.synced.Term != o.entry.Term || g.synced.Index < o.entry.Index", "false"}},
 	"read-behind-early":        {{"internal/commit/consensus/synced.go", "return max(g.commit, g.told.Index)", "return g.commit"}},
 	"forgotten-verdicts":       {{"internal/commit/sequencer/memory.go", "s.find(sequence); found {", "s.find(sequence); found && false {"}},
+	"forgotten-keys":           {{"internal/commit/ledger/book.go", "err != nil || !b.slot.Taken {", "true {"}},
 	"doubt-as-refusal":         {{"internal/commit/courier/deliver.go", "p.Verdict == nil && p.copies > 0", "false"}},
 	"shown-before-synced":      {{"internal/disk/store/log.go", "l.node.flush()\n\treturn l.node.await(mark)", "return nil"}},
 	"unsynced-outbox":          {{"internal/commit/outbox/outbox.go", "err := o.Disk.Sync()", "var err error"}},
