@@ -45,6 +45,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 
 ## Keys and queued writes
 
+- [One ledger of writes](ledger.md)
 - [One key, one outcome](one-key-one-outcome.md)
 - [Keys in 22 bytes](small-keys.md)
 - [One keyed request is one program, with one key and one row](one-request-one-program.md)

@@ -1,0 +1,108 @@
+# One ledger of writes
+
+"Has this write already happened?" had no owner. The leader's answer was spread over seven functions in nine files, three of which matched a rejection's English.
+Six of the README's 14 open losses and wrong answers were this question, and each earlier fix had left a narrower case.
+
+The common cause was that **keys became free by themselves**. The leader then had to know how old each write was, only its device could say, and a device's clocks can be wrong:
+fast and put right, stopped in a paused machine, or lost in a reboot. Level 3 had four fields, two clocks and a list of eras for that, and three known ways to pay twice.
+
+## The rule
+
+A key is live, then spent, and free only by an admin's commit. A write says which position had committed before it was made. [keys.md](../docs/formats/keys.md) has the details.
+`ledger.Decide` is one pure function from facts to *run*, *recall* or *refuse*. It checks four invariants of its own result in the shipped program.
+
+| Option | Why not |
+|---|---|
+| A better clock: the strand's time at the last contact | A lower bound on a date is safe against paying twice, but makes a new write look like an old repeat, which is then called committed. One bound can't serve both |
+| A position inside the key | Applications choose their keys |
+| Keep every key for ever | 27 bytes a key is 0.55 GB for 20 million payments, on every replica |
+| Spent keys, and an admin's forgetting | Chosen |
+
+None of the first three was built. The first is what level 3 did in browsers, and its fault had been shown on the real program.
+
+## What the plain rule got wrong
+
+The first statement was "refuse a keyed write that was queued before the last forgetting and finds no key". Four things were missing, all found on paper but the last.
+
+1. **A standing order would refuse ordinary payments.** It forgets every few days, and a phone that sleeps between payments has nearly always last heard of an earlier position.
+   So freeing and dropping are two steps. A forgetting frees keys for later writes at once, and their rows stay for another life, to answer earlier writes exactly. Only a device that has been away for a life is refused.
+   The cost is 2.1 lives of keys, about what level 3 kept. An admin's single forgetting drops at once, since room is what it is for. That does refuse the next keyed queued write of every device that hasn't heard of it.
+2. **A reused key hides the first outcome.** `rent` commits, a repeat is queued, the key is forgotten, and another write under it is rejected. The repeat would be called rejected beside its payment. So a row says that it is `reused`.
+3. **A forgetting needs a position of its own.** Otherwise no device of an idle strand can ever show that it has heard of it, and every keyed queued write is refused until someone commits something else.
+   So the standing order acts only at a commit, and the upgrade takes a position if it must.
+4. **An old device's position can be its own lost commit.** See below.
+
+## The upgrade
+
+The upgrade must count as a forgetting if the strand may have dropped a key. Putting that at the upgrade's own position would refuse one payment of every sleeping phone, in every strand over 30 days old.
+But level 3 kept keys for a second life, so the horizon can lie a life back. Nothing maps times to positions, except the keys themselves: each has a position and an expiry.
+And only level 3 wrote the high half of a digest, which shows that the strand had left level 2 by then. Level 2 dropped keys at once, which was one of the three double payments.
+
+Reading 256 pages of 2 million keys took 19 ms, and put the horizon 29.7 days back. No key is rewritten: an expired one simply counts as spent.
+A strand whose key life has ever been set gets the plain rule, since its keys don't say which life they had.
+
+## Devices of earlier levels
+
+They must go on paying, and send no `made_after`.
+
+| Option | Why not |
+|---|---|
+| Refuse with `upgrade_required` | Stops the outbox of every old phone in every strand over 30 days old |
+| Trust `queued_ms` | That is the old bug. Planted, the model catches it |
+| Trust `unknown_from` | It is the later of the position at queueing and the device's own last commit. So the first write of a backlog vouches for the rest. The model catches that too |
+| Trust it where it can't be the device's own commit, and else go by the write before | Chosen |
+
+My wrong guess was that a position above the device's last queued commit can't be that commit. The model's seed 12 showed otherwise: a recovery had lost the commit, so the leader didn't know of it.
+Positions up to the last fork are now doubted too.
+
+**What is left.** A level-3 leader noted nothing about a backlog. Suppose that it committed the start of one, and the strand rose before the rest arrived. The rest is then placed by that commit, and only its date can refuse it.
+A repeat in that rest pays twice if its key has been dropped and it has no true date: its device is below level 3, or is a level-3 machine that was paused. The level-3 leader would have paid it twice as well.
+Refusing these would refuse the first keyed write of nearly every old phone, since a phone that pays and sleeps has last heard of its own commit. The model doesn't have this case: its old leaders judge no queued write.
+
+An old outbox has no state `spent`, and shows that as rejected, with the code and the message that names the commit.
+
+## Restores
+
+`restore` now refuses a file with commits that the strand lacks, so the lists of keys, queues and owners in exports are gone. If an admin insists, one comparison is left: a write that was made before the file's last commit gets `maybe_undone`.
+That also holds back writes that were never sent, which level 3 could tell apart by its lists. It applies to restores that level 3 made, too.
+
+## The model
+
+`TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue` drives the real sequencer, replica, key table and restore. Three phones of levels 2 to 4 are models of what the protocol says they send, so the real outbox is not in it.
+The leaders of levels 2 and 3 are a stand-in that stores and drops keys as they did. The truth is read from the rows. It was written just after the ledger, from the promises, and not before it.
+
+120 seeds of 150 steps take about 9 s. 1,500 seeds are clean. `go test ./internal/lab/sim/exact -run Ledger -ledger-plants` plants each of these, and demands the finding.
+
+| Planted | The old bug | Finding |
+|---|---|---|
+| `fast-clock-dates-a-write` | An earlier release's repeat, dated by a fast clock | A write ran twice |
+| `paused-machine-dates-a-write` | A repeat in a paused machine | A write ran twice |
+| `upgrade-is-no-forgetting` | A repeat that waits through an upgrade | A write ran twice |
+| `expired-key-swallows-a-write` | The next rent is called committed | An old commit swallowed a new write |
+| `restore-brings-rows-without-keys` | A second restore forgets a phone's first member | A write ran twice |
+| `export-holds-back-later-writes` | An export of the middle of a batch | A write that never ran is in doubt |
+| `export-doubts-standing-writes` | A newer export doubts standing writes | A payment that stands is in doubt |
+| `standing-payment-is-rejected` | An old phone calls a standing payment rejected | A payment that stands is called rejected |
+| Six more | Mistakes that the new rules invite | |
+
+The code that held the four bugs of restores is deleted, so they can't be planted line for line. Their plants remove the refusal that replaced it, and the model finds the same wrong outcomes. It has one member, so not by the same steps.
+At first it missed the third, since its phones seldom ask about a commit again. It now reads each commit's undoing from the roster, as an outbox does.
+
+## Costs
+
+On one core of a shared machine, three runs each.
+
+| | Before | After |
+|---|--:|--:|
+| A keyed payment at the leader (`BenchmarkPayment`) | 142 to 160 µs, 140 allocations | 134 to 155 µs, 138 |
+| Storing a key (`BenchmarkAdd`) | 11 to 14 µs | 9 to 13 µs |
+| Bytes a key, of 200,000 live ones | 26.2 | 26.2 |
+| Storing a key after five years with no forgetting (`BenchmarkAddForYears`, one run) | | 40 µs |
+| Bytes a key then | | 27.0 |
+
+I guessed that the 40 µs came from looking for overdue outcomes in each new key's page. Without that look it was 40 and 48 µs, so the look stayed. The likelier cause, not measured, is that a page whose keys are all erased lacks the new key's form, and must be packed again.
+
+A spent key keeps its 8-byte digest, which a removed device needs to prove that a write is its own. Dropping it would need a second kind of page.
+
+**The product did not shrink.** The sequencer lost 770 lines, but the ledger has 1,030, of which 250 are the first releases' rows, moved. With the key table and the roster, the leader's half grew by about 550.
+What is new is erasing, forgetting, the sweep, the upgrade and the placing of old devices. The estimate of 1,300 fewer had counted none of those.
