@@ -542,3 +542,17 @@ Models that had made none of these changes judged them, by reading unless a row 
 |---|---|---|
 | `TestAPositionOutlastsAKillDuringAFailedSyncOfThePulse` moves from `store` to `replica`, and is no longer expected to fail | The replica decides what is shown. With the same faults, it demands a refusal, that another strand is read, and the commit once the disk works | not yet judged |
 | `TestAPositionOutlastsARestartWhileSyncsFailAndAPowerCut` demands a refusal while syncs fail, where it demanded the older state | The new rule. What it demands afterwards is the same | not yet judged |
+
+### The ledger
+
+| Change | Why, and what replaces it | Verdict |
+|---|---|---|
+| `TestARepeatThatWasQueuedBeforeTheUpgradePaysOnceThoughItsKeyHasExpired` is no longer expected to fail | It demands that the repeat isn't run. It has moved to package `ledger`, as have `TestAnotherPaymentWithHalfOfTheDigestIsNoRepeat` and `TestACommitFarIntoAnOldRequestIsFound`, which demand the same as before | not yet judged |
+| `TestAWithdrawalThatMayHaveMissedAnOldCommitSaysSo` ends with `spent`, where it ended with `rejected` | Its key's life is over by then | not yet judged |
+| `TestOldRowsLastTheirTimeAndAreThenNoLongerLookedFor` becomes `TestOldRowsAreErasedAfterTheirLifeAndGoOnlyWhenForgotten` | Rows no longer go by themselves. Its first check asks the ledger, where it asked `Verdicts.Cover` | not yet judged |
+| `TestALostCommitIsDatedByItsOwnRecoveryAndTheStrandsTime` and `TestEachShorterLifeOfKeysEndsWithItsOwnKeys` are deleted | No write is dated, and there are no eras. `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue` crosses recoveries and changes of life | not yet judged |
+| `TestAQueuedWriteThatOutwaitsItsKeyIsNotRunAsNew` runs each case with and without a forgetting | A repeat after its key's life is `spent`, where it was rejected, or committed in the second life. So the six cases of that second life become three of a live key. A new key runs however long it has waited, unless keys were forgotten. Every case now counts the payments | not yet judged |
+| `TestAShorterLifeAppliesOnlyToLaterKeys`, `TestAResendThatOutlivesItsKeyPaysOnce` and `TestKeysDatedByAFastClockDoNotKeepLaterOnes` have an admin forget keys | They need a key to be free or dropped. The first also demands `spent` before that, and two that live keys outlast it | not yet judged |
+| `TestARejectedDoubtShowsAnotherDevicesRepeatButNoLaterUseOfItsKey` becomes `TestARejectedDoubtShowsItsRepeatFromAnyDeviceHoweverLate` | The same write under the same key is the doubt's repeat at any age. It also demands one payment | not yet judged |
+| `TestALostCommitIsSentAgainOnlyWhileARepeatSinceTheRecoveryWouldBeKnown` demands that the late write commits | A repeat would still be known. A third case forgets keys, and demands that it doesn't run. All count the payments | not yet judged |
+| `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue`, which is new, waits for the sweep after a forgetting | Seed 47 failed in one run of five, since [the model's clock leapt inside a batch](ledger.md#the-model). Its seeds, steps and checks are the same | not yet judged |

@@ -88,6 +88,8 @@ The leaders of levels 2 and 3 are a stand-in that stores and drops keys as they 
 The code that held the four bugs of restores is deleted, so they can't be planted line for line. Their plants remove the refusal that replaced it, and the model finds the same wrong outcomes. It has one member, so not by the same steps.
 At first it missed the third, since its phones seldom ask about a commit again. It now reads each commit's undoing from the roster, as an outbox does.
 
+Seed 47 then failed in one run of five, with a key spent ten minutes early. The fault was the model's: its clock leapt while the sweep had a batch open, and the next write took that batch's time. It now lets the sweep end first.
+
 ## Costs
 
 On one core of a shared machine, three runs each.
