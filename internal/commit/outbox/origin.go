@@ -76,10 +76,20 @@ func (o *Outbox) noteLeaving(w *wire.QueuedWrite, shared uint64) bool {
 	return changed
 }
 
+// noteEarlierRestores precedes a move that keeps the positions up to last. A restore among those that is below the entry's
+// first commit came before it, whether or not the device had heard of it, and so can't have brought it back.
+func noteEarlierRestores(w *wire.QueuedWrite, last uint64) {
+	after := w.GetTransaction().GetAfterRestore()
+	if w.GetFirstCommit() == 0 { // otherwise that commit is of another history than the one being left
+		after = max(after, firstCommit(w))
+	}
+	w.FirstCommit, w.Transaction.AfterRestore = firstCommit(w), min(after, last)
+}
+
 // addOrigin completes the transaction that is about to be sent for an entry.
 func (o *Outbox) addOrigin(w *wire.QueuedWrite, tx *wire.Transaction) {
 	own := w.GetTransaction()
-	tx.MadeAfter, tx.QueuedBy, tx.CommittedAt = o.madeAfter(w), own.GetQueuedBy(), firstCommit(w)
+	tx.MadeAfter, tx.QueuedBy, tx.CommittedAt, tx.AfterRestore = o.madeAfter(w), own.GetQueuedBy(), firstCommit(w), own.GetAfterRestore()
 	if own.GetExpiresMs() != 0 && !tx.GetCancel() {
 		tx.Clock = o.Now().Unix()
 	}

@@ -99,6 +99,7 @@ func (o *Outbox) LeaveHistory(m Move) error {
 	err = o.each(func(ordinal uint64, w *wire.QueuedWrite) {
 		if awaitsVerdict(w) || w.GetQueuedAfter() > last { // any other has committed in both histories
 			w.Transaction.MadeAfter, w.QueuedAfter = m.place(o.madeAfter(w)), min(w.GetQueuedAfter(), last)
+			noteEarlierRestores(w, last)
 			batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
 		}
 	})
