@@ -33,4 +33,4 @@ A device with a fixed `--listen` port offers that at its public address too. On 
 
 **Left.** Other systems still answer from their default address. A device learns its public IPv4 address only from a relay that it reaches by IPv4.
 
-**A wrong guess.** The first test of narrow links passed on the old code, since it counted resent bytes, and a sender that loses every train soon sends too little to resend much. It now demands 16 MB in 15 s.
+**A wrong guess.** The first two tests of narrow links passed on the old code, in 7.5 s. The count of resent bytes was blamed at first. But their path led through a relay, which lets a device escape to TCP. The test now blocks that.

@@ -107,6 +107,7 @@ func TestACopyCrossesALinkTooNarrowForTrains(t *testing.T) {
 		server, phone := startMember(t, "server", "phone", r.at(here)), startMember(t, "phone", "server", r.at(here))
 		phone.reach(t, server.id, 10*time.Second)
 		shell(t, "ip link set lo mtu 1124")
+		drop(t, "tcp dport "+relayPort) // which a direct path has no recourse to
 		for sent, began := 0, time.Now(); sent < 16<<20; sent += len(phone.next(t).message) {
 			if server.Send(phone.id, link.Message{Lane: link.Bulk, Data: make([]byte, 200_000)}); time.Since(began) > 15*time.Second {
 				t.Fatal("in 15 s it has sent only", sent, "bytes")
