@@ -23,7 +23,7 @@ func FuzzFrames(f *testing.F) {
 		p.run(time.Millisecond)
 		for i, plain := range [][]byte{first, second, first} {
 			packet := p.b.appendHeader(nil, Channel(len(plain)%int(signals+1)), uint32(i), 0)[:headerSize]
-			packet = p.b.sealPacket(append(packet, plain[:min(len(plain), maxFrames)]...))
+			packet = p.b.sealPacket(p.now, append(packet, plain[:min(len(plain), maxFrames)]...))
 			if _, _, ok := Classify(packet); ok {
 				p.a.Open(p.now, packet, &Arrival{Limits: limits})
 			}

@@ -128,6 +128,7 @@ type Handshake struct {
 	Fresh bool
 
 	seal, open     cipher.AEAD
+	salt           int
 	answer, frames []byte
 	callStart      callStart
 }
@@ -135,7 +136,10 @@ type Handshake struct {
 // callStart tells one call from another, by its index and the start of its ephemeral key.
 type callStart [callHeader + 16]byte
 
-func (h *Handshake) setKeys(seal, open *noise.CipherState) {
+func (h *Handshake) setKeys(own level.Level, seal, open *noise.CipherState) {
+	if min(own, h.Peer.Level) >= level.Ledger {
+		h.salt = saltSize
+	}
 	// Packets arrive out of order, so they carry their nonces, and the library's own counter is of no use.
 	aead := func(state *noise.CipherState) cipher.AEAD {
 		key := state.UnsafeKey()
@@ -154,6 +158,7 @@ func prologue(header []byte, caller, callee ids.Device) []byte {
 type Call struct {
 	state  *noise.HandshakeState
 	packet []byte
+	level  level.Level
 }
 
 // NewCall seals the first flight. The caller knows the callee's key, so that can already carry messages.
@@ -164,7 +169,7 @@ func NewCall(self *noisekey.Key, callee ids.Device, g Greeting, frames []byte) (
 		return nil, err
 	}
 	packet, _, _, err := state.WriteMessage(header, append(g.append(nil), frames...))
-	return &Call{state, packet}, err
+	return &Call{state, packet, g.Level}, err
 }
 
 // Finish reads a packet of [KindAnswer]. After a forged one, it can be tried again.
@@ -178,7 +183,7 @@ func (c *Call) Finish(packet []byte) (*Handshake, error) {
 	if r.bad {
 		return nil, errUnproven
 	}
-	h.setKeys(toCallee, toCaller)
+	h.setKeys(c.level, toCallee, toCaller)
 	return h, nil
 }
 
@@ -208,7 +213,7 @@ func Answer(self *noisekey.Key, caller ids.Device, packet []byte, g Greeting, ne
 		return nil, err
 	}
 	h.answer = answer
-	h.setKeys(toCaller, toCallee)
+	h.setKeys(g.Level, toCaller, toCallee)
 	return h, nil
 }
 
@@ -253,7 +258,7 @@ func (s *Session) CallPacket() []byte {
 
 // Connect gives a caller's session its keys.
 func (s *Session) Connect(now time.Time, h *Handshake) {
-	s.Peer, s.seal, s.open = h.Peer, h.seal, h.open
+	s.Peer, s.seal, s.open, s.salt = h.Peer, h.seal, h.open, h.salt
 	out := s.senders[Urgent]
 	for _, p := range out.flying {
 		if !s.flight.repeated {
@@ -275,7 +280,7 @@ func (s *Session) Connect(now time.Time, h *Handshake) {
 
 // Accept gives a callee's session its keys, and delivers the Early messages of a fresh call.
 func (s *Session) Accept(h *Handshake, a *Arrival) {
-	s.Peer, s.seal, s.open = h.Peer, h.seal, h.open
+	s.Peer, s.seal, s.open, s.salt = h.Peer, h.seal, h.open, h.salt
 	s.flight = flight{packet: h.answer, due: true, call: h.callStart}
 	s.receivers[Urgent].add(0)
 	a.reset()

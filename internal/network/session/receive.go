@@ -38,10 +38,11 @@ func (s *Session) Open(now time.Time, packet []byte, a *Arrival) bool {
 	a.reset()
 	c, number := Channel(packet[0]), binary.BigEndian.Uint32(packet[5:])
 	r := &s.receivers[c]
-	if !s.Established() || number >= maxPackets || r.has(number) {
+	if !s.Established() || number >= maxPackets || r.has(number) || len(packet) < leastSize[KindData]+s.salt {
 		return false
 	}
-	plain, err := s.open.Open(packet[headerSize:headerSize], s.nonceOf(packet), packet[headerSize:], packet[:headerSize])
+	end := len(packet) - s.salt
+	plain, err := s.open.Open(packet[headerSize:headerSize], s.nonceOf(packet, packet[end:]), packet[headerSize:end], packet[:headerSize])
 	if err != nil {
 		return false
 	}

@@ -28,7 +28,7 @@ func (s *Session) Next(now time.Time, b []byte, q *Queue, flags Flags) (packet [
 		if !s.carriesAcks(now, c) && s.ackIsDue(now) {
 			b = s.appendHeader(b, Urgent, s.senders[Urgent].next, flags)
 			s.senders[Urgent].next++
-			return s.sealPacket(s.appendAcks(b, now)), Urgent
+			return s.sealPacket(now, s.appendAcks(b, now)), Urgent
 		}
 		if !s.wantsPacket(now, c, q) {
 			continue
@@ -40,7 +40,7 @@ func (s *Session) Next(now time.Time, b []byte, q *Queue, flags Flags) (packet [
 		}
 		out.witness.counts = c != Bulk && !s.Delivering(link.Bulk)
 		if out.maySend(now) {
-			if packet = s.sealPacket(s.fill(now, b, c, q, flags)); c == Urgent {
+			if packet = s.sealPacket(now, s.fill(now, b, c, q, flags)); c == Urgent {
 				s.noteForEcho(now, packet)
 			}
 			return packet, c
@@ -104,25 +104,25 @@ func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags
 	taken := make([]*chunk, 0, 32)
 	for _, lane := range channelLanes[c] {
 		l := &s.out[lane]
-		if l.floorOwed && len(b)+1+binary.MaxVarintLen64 <= maxPlain {
+		if l.floorOwed && len(b)+1+binary.MaxVarintLen64 <= s.maxPlain() {
 			b = binary.AppendUvarint(append(b, frameFloor|byte(lane)), l.floor())
 			l.floorOwed, l.floorDue, p.floors = false, false, append(p.floors, l)
 		}
-		for next := l.take(now, q.lane(lane), maxPlain-len(b)); next != nil; next = l.take(now, q.lane(lane), maxPlain-len(b)) {
+		for next := l.take(now, q.lane(lane), s.maxPlain()-len(b)); next != nil; next = l.take(now, q.lane(lane), s.maxPlain()-len(b)) {
 			b, taken = next.append(b), append(taken, next)
 		}
 	}
 	p.chunks = keepChunks(taken)
 	hurried := func(c *chunk) bool { return !c.message.Unhurried && (!watched || !c.message.Reply) }
 	// Nothing may come to wait on a late acknowledgement, so the window must have room to spare.
-	mayWait := Flags(b[headerSize])&wantsAckNow == 0 && out.bytes+len(b)+tagSize < out.window.size
+	mayWait := Flags(b[headerSize])&wantsAckNow == 0 && out.bytes+len(b)+tagSize+s.salt < out.window.size
 	if p.unhurried = mayWait && len(p.chunks) > 0 && !slices.ContainsFunc(p.chunks, hurried); p.unhurried {
 		b[headerSize] |= byte(unhurried)
 	} else if mayWait && c == Urgent && s.mayAwaitAnswer(now, flags) {
 		p.awaitsAnswer = true
 		b[headerSize] |= byte(awaitsAnswer)
 	}
-	p.size = int32(len(b) + tagSize)
+	p.size = int32(len(b) + tagSize + s.salt)
 	s.track(out, p)
 	return b
 }
@@ -144,10 +144,10 @@ func (s *Session) track(out *sender, p sentPacket) {
 
 // Signal builds a packet that is neither acknowledged nor resent, or returns nil if it can't.
 // Signals test paths, which must not disturb the channels' measurements.
-func (s *Session) Signal(b, body []byte, flags Flags) []byte {
+func (s *Session) Signal(now time.Time, b, body []byte, flags Flags) []byte {
 	if !s.Established() || s.Spent() {
 		return nil
 	}
 	s.signalled++
-	return s.sealPacket(append(s.appendHeader(b, signals, s.signalled, flags), body...))
+	return s.sealPacket(now, append(s.appendHeader(b, signals, s.signalled, flags), body...))
 }

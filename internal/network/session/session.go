@@ -9,6 +9,7 @@ package session
 
 import (
 	"crypto/cipher"
+	"crypto/rand"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -45,7 +46,8 @@ const (
 	// A packet's header is its channel, the receiver's index and its number.
 	headerSize = 1 + 4 + 4
 	tagSize    = 16
-	maxPlain   = MaxPacket - tagSize
+	// saltSize is the part of the nonce that a packet carries after its tag, between devices of level 4 or above.
+	saltSize = 7
 	// maxPackets keeps one key within what RFC 9001, appendix B.1, allows AES-GCM for packets of this size.
 	maxPackets = 1 << 27
 )
@@ -81,8 +83,10 @@ type Session struct {
 
 	seal, open cipher.AEAD
 	nonce      [12]byte
-	sealed     int
-	flight     flight
+	// salt is saltSize, or 0 with a device of an earlier level.
+	salt   int
+	sealed int
+	flight flight
 
 	senders   [channels]*sender
 	receivers [channels + 1]receiver
@@ -292,14 +296,25 @@ func (s *Session) appendHeader(b []byte, c Channel, number uint32, flags Flags) 
 	return append(binary.BigEndian.AppendUint32(b, number), byte(flags))
 }
 
-// nonceOf is the packet's channel and number, which no two packets under one key share.
-func (s *Session) nonceOf(packet []byte) []byte {
-	s.nonce[7] = packet[0]
-	copy(s.nonce[8:], packet[5:headerSize])
+// maxPlain is the size of the largest packet before it is sealed.
+func (s *Session) maxPlain() int { return MaxPacket - tagSize - s.salt }
+
+// nonceOf is a salt, and then the packet's channel and number, which no two packets of one run share under one key.
+func (s *Session) nonceOf(packet, salt []byte) []byte {
+	copy(s.nonce[:saltSize], salt)
+	s.nonce[saltSize] = packet[0]
+	copy(s.nonce[saltSize+1:], packet[5:headerSize])
 	return s.nonce[:]
 }
 
-func (s *Session) sealPacket(packet []byte) []byte {
+// sealPacket draws a salt for each packet. A machine that is resumed from a snapshot of its memory uses its numbers again,
+// and one repeated nonce gives away GCM's key for tags. Its random numbers may be the same for a while too, unless the
+// hypervisor has told the kernel, so the time is mixed in. See journal/resumed-nonces.md.
+func (s *Session) sealPacket(now time.Time, packet []byte) []byte {
+	var drawn [8]byte
+	rand.Read(drawn[:s.salt])
+	binary.LittleEndian.PutUint64(drawn[:], binary.LittleEndian.Uint64(drawn[:])^uint64(now.UnixNano()))
+	salt := drawn[:s.salt]
 	s.sealed++
-	return s.seal.Seal(packet[:headerSize], s.nonceOf(packet), packet[headerSize:], packet[:headerSize])
+	return append(s.seal.Seal(packet[:headerSize], s.nonceOf(packet, salt), packet[headerSize:], packet[:headerSize]), salt...)
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/noisekey"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
@@ -60,12 +61,14 @@ type path struct {
 	inOrder bool
 }
 
-func connect(seed uint64) *path {
+func connect(seed uint64) *path { return connectAt(seed, level.Latest, level.Latest) }
+
+func connectAt(seed uint64, caller, callee level.Level) *path {
 	p := &path{now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(seed, 0)), delay: 20 * time.Millisecond}
 	p.a, p.b = &end{Session: New(1, 0), limits: unlimited}, &end{Session: New(2, 0), limits: unlimited}
-	call := must(NewCall(callerKey, calleeKey.Device, Greeting{Index: 1, Stamp: 1}, nil))
+	call := must(NewCall(callerKey, calleeKey.Device, Greeting{Index: 1, Stamp: 1, Level: caller}, nil))
 	p.a.Dial(p.now, call)
-	h := must(Answer(calleeKey, callerKey.Device, call.packet, Greeting{Index: 2}, 0))
+	h := must(Answer(calleeKey, callerKey.Device, call.packet, Greeting{Index: 2, Level: callee}, 0))
 	p.b.Accept(h, new(Arrival))
 	p.b.flight = flight{}
 	p.now = p.now.Add(2 * p.delay)
