@@ -110,6 +110,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Evidence from outside the disk, and voters that vouch for one another](voters-in-doubt.md)
 - [A voter that starts votes only on proof](restarts.md)
 - [An only voter's commit waits for a relay](receipts.md)
+- [A salt in each packet's nonce](resumed-nonces.md)
 - [Levels, and the last break of the wire](levels.md)
 
 ## Recovery

@@ -14,8 +14,8 @@ const (
 	frameType  = 0xf0
 )
 
-// maxFrames is the room that any packet has after its header and flags.
-const maxFrames = MaxPacket - tagSize - saltSize - headerSize - 1
+// maxFrames is the room in a packet after its header and flags.
+const maxFrames = maxPlain - headerSize - 1
 
 func varintSize(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
 

@@ -144,7 +144,7 @@ func (h *Handshake) setKeys(own level.Level, seal, open *noise.CipherState) {
 	aead := func(state *noise.CipherState) cipher.AEAD {
 		key := state.UnsafeKey()
 		block, _ := aes.NewCipher(key[:]) // only a wrong length fails
-		gcm, _ := cipher.NewGCM(block)
+		gcm, _ := cipher.NewGCMWithTagSize(block, tagSize-h.salt)
 		return gcm
 	}
 	h.seal, h.open = aead(seal), aead(open)

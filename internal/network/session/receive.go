@@ -38,7 +38,7 @@ func (s *Session) Open(now time.Time, packet []byte, a *Arrival) bool {
 	a.reset()
 	c, number := Channel(packet[0]), binary.BigEndian.Uint32(packet[5:])
 	r := &s.receivers[c]
-	if !s.Established() || number >= maxPackets || r.has(number) || len(packet) < leastSize[KindData]+s.salt {
+	if !s.Established() || number >= maxPackets || r.has(number) || len(packet) < leastSize[KindData] {
 		return false
 	}
 	end := len(packet) - s.salt

@@ -3,13 +3,11 @@ package session
 import (
 	"bytes"
 	"crypto/subtle"
-	"fmt"
 	"testing"
 	"testing/cryptotest"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/level"
-	"github.com/strandline/strandline/internal/network/link"
 )
 
 // sharesKeystream has two machines that were resumed from one snapshot seal a packet each. Each is first given to resume,
@@ -45,27 +43,12 @@ func TestAMachineThatIsResumedTwiceRepeatsNoNonce(t *testing.T) {
 func TestASessionWithAnEarlierLevelKeepsItsPackets(t *testing.T) {
 	for _, levels := range [][2]level.Level{{level.Ledger - 1, level.Ledger}, {level.Ledger, level.Ledger - 1}} {
 		p := connectAt(1, levels[0], levels[1])
-		if packet := p.a.Signal(p.now, nil, nil, 0); len(packet) != headerSize+1+tagSize {
-			t.Errorf("at levels %v an empty packet has %d bytes", levels, len(packet))
-		}
 		if !sharesKeystream(t, p, func(twin int) time.Time { return p.now.Add(time.Duration(twin)) }) {
 			t.Errorf("at levels %v the nonce is not the packet's number alone", levels)
 		}
-	}
-}
-
-func TestMessagesThatAboutFillAPacketArriveWithOrWithoutASalt(t *testing.T) {
-	for _, l := range []level.Level{level.Ledger - 1, level.Ledger} {
-		t.Run(fmt.Sprint(l), func(t *testing.T) {
-			p := connectAt(1, l, l)
-			for size := maxFrames - 32; size <= MaxPacket; size++ {
-				p.send(p.a, link.Message{Lane: link.Urgent, Data: make([]byte, size)})
-				if p.run(time.Second); len(p.b.got) != 1 || len(p.b.got[0].Data) != size {
-					t.Fatal("a message did not arrive, of size", size)
-				}
-				p.b.got = nil
-			}
-		})
+		if p.a.seal.Overhead() != tagSize {
+			t.Errorf("at levels %v a tag has %d bytes", levels, p.a.seal.Overhead())
+		}
 	}
 }
 

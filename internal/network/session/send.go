@@ -104,25 +104,25 @@ func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags
 	taken := make([]*chunk, 0, 32)
 	for _, lane := range channelLanes[c] {
 		l := &s.out[lane]
-		if l.floorOwed && len(b)+1+binary.MaxVarintLen64 <= s.maxPlain() {
+		if l.floorOwed && len(b)+1+binary.MaxVarintLen64 <= maxPlain {
 			b = binary.AppendUvarint(append(b, frameFloor|byte(lane)), l.floor())
 			l.floorOwed, l.floorDue, p.floors = false, false, append(p.floors, l)
 		}
-		for next := l.take(now, q.lane(lane), s.maxPlain()-len(b)); next != nil; next = l.take(now, q.lane(lane), s.maxPlain()-len(b)) {
+		for next := l.take(now, q.lane(lane), maxPlain-len(b)); next != nil; next = l.take(now, q.lane(lane), maxPlain-len(b)) {
 			b, taken = next.append(b), append(taken, next)
 		}
 	}
 	p.chunks = keepChunks(taken)
 	hurried := func(c *chunk) bool { return !c.message.Unhurried && (!watched || !c.message.Reply) }
 	// Nothing may come to wait on a late acknowledgement, so the window must have room to spare.
-	mayWait := Flags(b[headerSize])&wantsAckNow == 0 && out.bytes+len(b)+tagSize+s.salt < out.window.size
+	mayWait := Flags(b[headerSize])&wantsAckNow == 0 && out.bytes+len(b)+tagSize < out.window.size
 	if p.unhurried = mayWait && len(p.chunks) > 0 && !slices.ContainsFunc(p.chunks, hurried); p.unhurried {
 		b[headerSize] |= byte(unhurried)
 	} else if mayWait && c == Urgent && s.mayAwaitAnswer(now, flags) {
 		p.awaitsAnswer = true
 		b[headerSize] |= byte(awaitsAnswer)
 	}
-	p.size = int32(len(b) + tagSize + s.salt)
+	p.size = int32(len(b) + tagSize)
 	s.track(out, p)
 	return b
 }

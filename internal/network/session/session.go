@@ -46,8 +46,10 @@ const (
 	// A packet's header is its channel, the receiver's index and its number.
 	headerSize = 1 + 4 + 4
 	tagSize    = 16
-	// saltSize is the part of the nonce that a packet carries after its tag, between devices of level 4 or above.
-	saltSize = 7
+	maxPlain   = MaxPacket - tagSize
+	// saltSize is the part of the nonce that a packet carries, between devices of level 4 or above. It takes the place
+	// of the tag's end, which leaves the 96 bits that NIST SP 800-38D allows for general use.
+	saltSize = 4
 	// maxPackets keeps one key within what RFC 9001, appendix B.1, allows AES-GCM for packets of this size.
 	maxPackets = 1 << 27
 )
@@ -296,14 +298,11 @@ func (s *Session) appendHeader(b []byte, c Channel, number uint32, flags Flags) 
 	return append(binary.BigEndian.AppendUint32(b, number), byte(flags))
 }
 
-// maxPlain is the size of the largest packet before it is sealed.
-func (s *Session) maxPlain() int { return MaxPacket - tagSize - s.salt }
-
-// nonceOf is a salt, and then the packet's channel and number, which no two packets of one run share under one key.
+// nonceOf is a salt, zeros, and then the packet's channel and number, which no two packets of one run share under one key.
 func (s *Session) nonceOf(packet, salt []byte) []byte {
-	copy(s.nonce[:saltSize], salt)
-	s.nonce[saltSize] = packet[0]
-	copy(s.nonce[saltSize+1:], packet[5:headerSize])
+	copy(s.nonce[:], salt)
+	s.nonce[7] = packet[0]
+	copy(s.nonce[8:], packet[5:headerSize])
 	return s.nonce[:]
 }
 
@@ -311,9 +310,9 @@ func (s *Session) nonceOf(packet, salt []byte) []byte {
 // and one repeated nonce gives away GCM's key for tags. Its random numbers may be the same for a while too, unless the
 // hypervisor has told the kernel, so the time is mixed in. See journal/resumed-nonces.md.
 func (s *Session) sealPacket(now time.Time, packet []byte) []byte {
-	var drawn [8]byte
+	var drawn [saltSize]byte
 	rand.Read(drawn[:s.salt])
-	binary.LittleEndian.PutUint64(drawn[:], binary.LittleEndian.Uint64(drawn[:])^uint64(now.UnixNano()))
+	binary.LittleEndian.PutUint32(drawn[:], binary.LittleEndian.Uint32(drawn[:])^uint32(now.UnixNano()))
 	salt := drawn[:s.salt]
 	s.sealed++
 	return append(s.seal.Seal(packet[:headerSize], s.nonceOf(packet, salt), packet[headerSize:], packet[:headerSize]), salt...)
