@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/observe"
 	"github.com/strandline/strandline/internal/basics/task"
 )
 
@@ -198,10 +199,11 @@ func (l *Loop) step(r *runner) (cutsTurnShort bool) {
 	}
 	t.kicked, t.runner, r.task, r.began = false, r, t, now
 	l.watch(now)
+	waited := now - t.kickedAt
 
 	l.mu.Unlock()
 	if !t.owner.Frozen.Load() {
-		task.Report(t.owner.Panicked, t.run)
+		observe.Step(t.run, t.owner.Strand, waited, func() { task.Report(t.owner.Panicked, t.run) })
 	}
 	l.mu.Lock()
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/strandline/strandline/internal/basics/observe"
 )
 
 // speed is what a node's fellow voters need in order to tell whether its transactions would be quicker with them.
@@ -20,6 +22,7 @@ type speed struct {
 }
 
 func (s *speed) note(turnaround time.Duration) {
+	observe.Wait("sequencer", turnaround)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.finished = time.Now()

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/observe"
 	"github.com/strandline/strandline/internal/basics/task"
 )
 
@@ -211,6 +212,7 @@ func (n *nodeLog) writePending() error {
 		return err
 	}
 	n.tooks = [...]time.Duration{time.Since(began), n.tooks[0], n.tooks[1]}
+	observe.Wait("log_sync", n.tooks[0])
 	n.took.Store(int64(min(n.tooks[0], n.tooks[1], n.tooks[2])))
 	filled, due := n.finishWrite(end)
 	filled.close()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/loop"
+	"github.com/strandline/strandline/internal/basics/observe"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/datagram"
 	"github.com/strandline/strandline/internal/network/session"
@@ -116,6 +117,7 @@ func (m *Mesh) flush(a *awake) {
 		m.counts.sentPackets += int64(len(batch.Packets))
 		for _, p := range batch.Packets {
 			m.counts.sentBytes += int64(len(p.Data))
+			observe.Sent("all", len(p.Data))
 		}
 		a.writing = true
 		m.mu.Unlock()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/observe"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/datagram"
 	"github.com/strandline/strandline/internal/network/hop"
@@ -218,6 +219,7 @@ func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
 		case channel == session.Steady && p.is().served:
 			class = hop.Feed
 		}
+		observe.Sent(class.String(), len(packet))
 		m.send(now, p, way, class, packet)
 		c.activeAt = now.Round(0)
 	}

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/observe"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/datagram"
 	"github.com/strandline/strandline/internal/network/fairshare"
@@ -83,6 +84,7 @@ func (s *Server) serveBatch(socket datagram.Socket, shedder *shedder, packets []
 	t.shedder = shedder
 	for i := range packets {
 		shedder.observe(t.now, packets[i].Waited)
+		observe.Wait("socket", packets[i].Waited)
 		t.take(&packets[i])
 	}
 	if s.shaper != nil {
@@ -225,6 +227,7 @@ func (t *turn) deliver(to *guest, f *hop.Frame) {
 	if f.Type != hop.TypeStatus {
 		to.bytes.Add(int64(len(f.Body)))
 		t.forwarded[f.Class] += len(f.Body)
+		observe.Sent(f.Class.String(), len(f.Body))
 	}
 	t.send(to, f)
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/observe"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/datagram"
@@ -177,6 +178,7 @@ func (s *shaper) release(now time.Time, out []queued) (_ []queued, more bool) {
 			s.dropped(q.frame.Class)
 			continue
 		}
+		observe.Wait("cap", now.Sub(q.at))
 		size := wireSize(&q.frame)
 		s.credit, s.clock, f.deficit = s.credit-float64(size), c.served, f.deficit-size
 		c.served += float64(size) / s.share(q.frame.Class)
