@@ -182,7 +182,7 @@ func (c *cold) play(ctx context.Context, p *crowd.Part) error {
 				load.SleepUntil(ctx, start.Add(-announcedBy))
 				release, _ := s.Node.Hold()
 				defer release()
-				s.Strand.Expect()
+				s.Strand().Expect()
 			}
 			load.SleepUntil(ctx, start)
 			p.Pay(ctx, s, payment, start, 0)
@@ -211,7 +211,7 @@ func inviteJoiners(ctx context.Context, inviters []*crowd.Seat) ([]string, error
 	err := crowd.Each(ctx, inviters, func(ctx context.Context, s *crowd.Seat) error {
 		release, _ := s.Node.Hold()
 		defer release()
-		invitation, err := s.Strand.Invite(ctx, strandline.InviteOptions{Can: "write"})
+		invitation, err := s.Strand().Invite(ctx, strandline.InviteOptions{Can: "write"})
 		links[slices.Index(inviters, s)] = invitation.Link
 		return err
 	})

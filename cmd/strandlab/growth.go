@@ -76,7 +76,7 @@ func (g growth) follow(ctx context.Context, p *crowd.Part, online func(*crowd.Se
 			return nil
 		}
 		for s.Unaudited = !online(s); !s.Unaudited; {
-			_, err := s.Strand.Query(ctx, lastMessage)
+			_, err := s.Strand().Query(ctx, lastMessage)
 			if err == nil || !load.SleepUntil(ctx, time.Now().Add(time.Second)) {
 				return err
 			}
@@ -94,7 +94,7 @@ var lastMessage = strandline.SQL("SELECT coalesce(max(id), 0) FROM message")
 func (sp spurt) write(ctx context.Context, p *crowd.Part, s *crowd.Seat) error {
 	var had int64
 	err := p.Step(ctx, "count messages", func(ctx context.Context) error {
-		if _, err := s.Strand.Exec(ctx, load.MessageTable); err != nil {
+		if _, err := s.Strand().Exec(ctx, load.MessageTable); err != nil {
 			return err
 		}
 		rows, err := s.DB().Query(ctx, lastMessage)

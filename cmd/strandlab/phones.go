@@ -135,7 +135,7 @@ func (ph *phones) queue(ctx context.Context, p *crowd.Part) (all []*phone, err e
 		one.first = p.Draw(random, one.Seat)
 		for range ph.queued {
 			r := load.Record{Payment: p.Draw(random, one.Seat), Start: time.Now().UnixNano(), Class: crowd.Queued}
-			id, err := one.Strand.Queue(ctx, teller.Statements(r.Payment))
+			id, err := one.Strand().Queue(ctx, teller.Statements(r.Payment))
 			if err != nil {
 				return fmt.Errorf("queue a payment: %w", err)
 			}
@@ -190,7 +190,7 @@ func (one *phone) payFirst(ctx context.Context, p *crowd.Part, start time.Time) 
 func (one *phone) settle(ctx context.Context, p *crowd.Part, start time.Time) time.Duration {
 	settled := true
 	for id, r := range one.queue {
-		write, err := one.Strand.Await(ctx, id)
+		write, err := one.Strand().Await(ctx, id)
 		r.End = time.Now().UnixNano()
 		switch {
 		case err != nil:

@@ -135,7 +135,7 @@ func (d *devices) pay(ctx context.Context, s *crowd.Seat, payment load.Payment, 
 		defer release()
 		ctx, cancel := context.WithTimeout(ctx, load.TryPatience)
 		defer cancel()
-		_, err := s.Strand.Exec(ctx, "INSERT INTO chat(author, text) VALUES (?, ?)", s.Member, strings.Repeat(payment.ID.String(), 6))
+		_, err := s.Strand().Exec(ctx, "INSERT INTO chat(author, text) VALUES (?, ?)", s.Member, strings.Repeat(payment.ID.String(), 6))
 		d.part.Count("chat", err)
 	}
 	return r
@@ -149,7 +149,7 @@ func (d *devices) keepHabits(ctx context.Context) {
 		}
 		if d.isOnline(s) && scatter(s.Node.Number/100+s.Index)%watchEvery == 0 && d.has(liveQueriesHabit) {
 			d.running.Go(func() {
-				for _, err := range s.Strand.Watch(ctx, strandline.SQL("SELECT balance FROM account WHERE id = ?", s.Member)) {
+				for _, err := range s.Strand().Watch(ctx, strandline.SQL("SELECT balance FROM account WHERE id = ?", s.Member)) {
 					d.part.Count("live", err)
 				}
 			})

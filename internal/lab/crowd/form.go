@@ -222,11 +222,11 @@ func (p *Part) found(ctx context.Context, strands []int) (founded []*Seat, err e
 	}
 	p.addSeats(founded...)
 	return founded, Each(ctx, founded, func(ctx context.Context, s *Seat) (err error) {
-		if s.Strand, err = s.Node.Create(ctx, strandName(s.Index), strandline.CreateOptions{}); err != nil {
+		if _, err = s.Node.Create(ctx, strandName(s.Index), strandline.CreateOptions{}); err != nil {
 			return fmt.Errorf("create %s: %w", strandName(s.Index), err)
 		}
 		return p.persist(ctx, "make the tables of "+strandName(s.Index), func(ctx context.Context) error {
-			_, err := s.Strand.Batch(ctx, p.Plan.schema(s.Index), strandline.Key("schema"))
+			_, err := s.Strand().Batch(ctx, p.Plan.schema(s.Index), strandline.Key("schema"))
 			return err
 		})
 	})
@@ -238,15 +238,15 @@ func (p *Part) invite(ctx context.Context, topic string, founded []*Seat, w wave
 		return nil
 	}
 	var all []invitation
-	founders := map[int]*strandline.Strand{}
+	founders := map[int]*Seat{}
 	for _, s := range founded {
-		all, founders[s.Index] = append(all, p.Plan.Strands[s.Index].invitees(s.Index, w)...), s.Strand
+		all, founders[s.Index] = append(all, p.Plan.Strands[s.Index].invitees(s.Index, w)...), s
 	}
 	var mu sync.Mutex
 	byPart := map[PartID][]invitation{}
 	err := Each(ctx, all, func(ctx context.Context, i invitation) error {
 		return p.persist(ctx, "invite to "+strandName(i.Strand), func(ctx context.Context) error {
-			made, err := founders[i.Strand].Invite(ctx, i.options())
+			made, err := founders[i.Strand].Strand().Invite(ctx, i.options())
 			if i.Link = made.Link; err == nil {
 				mu.Lock()
 				defer mu.Unlock()
@@ -288,7 +288,7 @@ func (p *Part) join(ctx context.Context, topic string, joining *semaphore.Weight
 func (p *Part) awaitVoters(ctx context.Context, s *Seat) error {
 	return p.persist(ctx, "seat the voters of "+strandName(s.Index), func(ctx context.Context) error {
 		for {
-			status, err := s.Strand.Status(ctx)
+			status, err := s.Strand().Status(ctx)
 			if err != nil || len(status.Storage) == p.Plan.Strands[s.Index].voters() {
 				return err
 			}

@@ -49,7 +49,7 @@ func (p *Part) level(ctx context.Context) error {
 		failedTries := 0
 		read := func() error {
 			return p.Step(ctx, "read "+strandName(s.Index), func(ctx context.Context) error {
-				_, err := s.Strand.Query(ctx, strandline.SQL("SELECT 1"))
+				_, err := s.Strand().Query(ctx, strandline.SQL("SELECT 1"))
 				if err != nil {
 					failedTries++
 				}

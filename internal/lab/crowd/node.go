@@ -48,7 +48,7 @@ type Node struct {
 	// inDoubt says that a payment's outcome was unknown, so that the outbox may hold it.
 	inDoubt atomic.Bool
 
-	// mu guards the rest, and the waking that sets Node and the seat's Strand. Whoever holds the node may read them.
+	// mu guards the rest, and the waking that sets Node. Whoever holds the node may read it.
 	mu    sync.Mutex
 	holds int
 	// These are for a device that closes. seat is nil until it has joined.
@@ -64,8 +64,6 @@ type Seat struct {
 	Node *Node
 	// Index is the strand's in the plan.
 	Index int
-	// Strand is nil whenever Node.Node is.
-	Strand *strandline.Strand
 	// Member counts from 1, and is also the account to pay from. It is 0 for a server.
 	Member int
 	// Rank is the node's place among its member's devices, or among the strand's servers.
@@ -88,12 +86,20 @@ type KeyedDB interface {
 	load.KeyedDB
 }
 
+// Strand looks the seat's strand up each time, since a handle that was kept would hold it in memory after the node has
+// closed it as idle. The node must be open, and no light device.
+func (s *Seat) Strand() *strandline.Strand {
+	strand, err := s.Node.Strand(strandName(s.Index))
+	s.Node.must("open a strand of", err)
+	return strand
+}
+
 // DB reaches the seat's strand. A device that closes must be held meanwhile.
 func (s *Seat) DB() KeyedDB {
 	if s.Node.Kind == Light {
 		return load.Light{Device: s.Node.light}
 	}
-	return load.Embedded{Strand: s.Strand}
+	return load.Embedded{Strand: s.Strand()}
 }
 
 // Hold keeps a node awake until release is called. woke says that it slept until now.
@@ -117,7 +123,7 @@ func (n *Node) release() {
 // must ends the run, since nothing that a scenario does should keep a device from opening or closing.
 func (n *Node) must(verb string, err error) {
 	if err != nil {
-		n.part.abort(fmt.Errorf("%s device %d: %w", verb, n.Number, err))
+		n.part.abort(fmt.Errorf("%s node %d: %w", verb, n.Number, err))
 	}
 }
 
@@ -130,7 +136,7 @@ func (n *Node) wake() (err error) {
 	switch {
 	case n.Kind == Closing:
 		if err = n.open(strandline.Config{RelayedOnly: !n.part.Layout.DirectDevices, Metrics: n.metrics}); err == nil && n.seat != nil {
-			n.seat.Strand, err = n.Strand(strandName(n.seat.Index))
+			_, err = n.Strand(strandName(n.seat.Index))
 		}
 	case n.seat != nil:
 		n.light, err = light.Open(context.Background(), n.lightConfig()) // it has joined, and so doesn't wait
@@ -160,7 +166,6 @@ func (n *Node) sleep() (err error) {
 	}
 	if n.seat != nil {
 		n.noteWaking()
-		n.seat.Strand = nil
 	}
 	if n.Node != nil {
 		err = n.Close()
@@ -195,7 +200,7 @@ func (p *Part) Wakings() []Waking {
 func (s *Seat) join(ctx context.Context, invitation, name string) (err error) {
 	n := s.Node
 	if n.Kind != Light {
-		s.Strand, err = n.Join(ctx, invitation, strandline.JoinOptions{As: name})
+		_, err = n.Join(ctx, invitation, strandline.JoinOptions{As: name})
 	} else if n.light == nil {
 		n.light, err = light.Join(ctx, n.lightConfig(), invitation, name)
 	}
@@ -211,7 +216,7 @@ func (s *Seat) join(ctx context.Context, invitation, name string) (err error) {
 // find takes the place of join in a network that was kept.
 func (s *Seat) find() (err error) {
 	if s.Node.Kind == Suspending {
-		s.Strand, err = s.Node.Strand(strandName(s.Index))
+		_, err = s.Node.Strand(strandName(s.Index))
 	} else {
 		s.Node.seat = s
 	}
@@ -223,7 +228,7 @@ func (s *Seat) mayHaveWrites() bool {
 	if s.Node.Kind != Suspending {
 		return s.Node.inDoubt.Load()
 	}
-	writes, err := s.Strand.Outbox()
+	writes, err := s.Strand().Outbox()
 	return err != nil || len(writes) > 0
 }
 
@@ -232,10 +237,10 @@ func (s *Seat) settle(ctx context.Context) error {
 	if s.Node.Kind == Light {
 		return s.Node.light.Outbox().Drain(ctx)
 	}
-	writes, err := s.Strand.Outbox()
+	writes, err := s.Strand().Outbox()
 	for i := 0; i < len(writes) && err == nil; i++ {
-		if _, err = s.Strand.Await(ctx, writes[i].ID); err == nil {
-			err = s.Strand.Dismiss(writes[i].ID)
+		if _, err = s.Strand().Await(ctx, writes[i].ID); err == nil {
+			err = s.Strand().Dismiss(writes[i].ID)
 		}
 	}
 	return err

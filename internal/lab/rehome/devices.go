@@ -42,7 +42,7 @@ func network(s *crowd.Seat) link.Network { return node.Unwrap(s.Node.Node).Netwo
 
 // home returns the best relay at which a device has a reservation, other than the one to avoid.
 func home(s *crowd.Seat, avoid string) string {
-	strand, _ := ids.ParseStrand(s.Strand.ID()) // a strand's own id is well formed
+	strand, _ := ids.ParseStrand(s.Strand().ID()) // a strand's own id is well formed
 	for _, state := range network(s).Relays(strand) {
 		if state.Reserved && !strings.HasPrefix(avoid, state.Address) {
 			return state.Address
@@ -142,7 +142,7 @@ func (w watcher) follow(ctx context.Context) comeback {
 		last = w.part.Pay(context.WithoutCancel(ctx), w.seat, w.part.Draw(w.random, w.seat), time.Now(), 0)
 		c.LostMembership = c.LostMembership || last.Code == failure.Removed || last.Code == failure.Forbidden
 		if last.Outcome == load.Declined { // a member with no credit left must commit something else
-			_, err := w.seat.Strand.Exec(ctx, "UPDATE account SET balance = balance WHERE id = ?", w.seat.Member)
+			_, err := w.seat.Strand().Exec(ctx, "UPDATE account SET balance = balance WHERE id = ?", w.seat.Member)
 			return err == nil
 		}
 		return last.Outcome == load.Committed
