@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/lab/crowd"
 	"github.com/strandline/strandline/internal/lab/load"
 )
@@ -28,14 +31,15 @@ const (
 // growth fills some strands, by index, with incompressible messages, which leaves their sleeping devices far behind.
 type growth map[int]spurt
 
-// spurt adds moreMB to a strand, or whatever else brings it to leastMB.
-type spurt struct{ leastMB, moreMB int }
+// spurt brings a strand to leastMB, and makes at least freshMB of it new. In a kept network the new messages replace
+// old ones, so that every run leaves the strand at the same size.
+type spurt struct{ leastMB, freshMB int }
 
 // deviceBytes is about what the devices' folders hold once all have caught up.
 func (g growth) deviceBytes(plan crowd.Plan) int64 {
 	megabytes := plan.Devices
 	for index, spurt := range g {
-		megabytes += max(spurt.leastMB, spurt.moreMB) * len(slices.Concat(plan.Strands[index].Members...))
+		megabytes += max(spurt.leastMB, spurt.freshMB) * len(slices.Concat(plan.Strands[index].Members...))
 	}
 	return int64(megabytes) * 1e6
 }
@@ -52,20 +56,38 @@ func (g growth) conduct(ctx context.Context, c *crowd.Conductor) (time.Time, err
 
 // lead is the storage parts' side of conduct.
 func (g growth) lead(ctx context.Context, p *crowd.Part) (time.Time, error) {
+	var mu sync.Mutex
+	ends := map[int]strandline.Position{}
 	err := crowd.Each(ctx, p.Seats, func(ctx context.Context, s *crowd.Seat) error {
-		if spurt, grows := g[s.Index]; grows && s.Rank == 0 {
-			return spurt.write(ctx, p, s)
+		spurt, grows := g[s.Index]
+		if !grows || s.Rank > 0 {
+			return nil
 		}
-		return nil
+		end, err := spurt.write(ctx, p, s)
+		task.Locked(&mu, func() { ends[s.Index] = end })
+		return err
 	})
+	if err == nil {
+		err = crowd.Report(ctx, p, grown, ends)
+	}
 	if err != nil {
 		return time.Time{}, err
 	}
 	return g.follow(ctx, p, func(*crowd.Seat) bool { return true })
 }
 
-// follow is the device parts' side. The seats that are online must be held awake. The others are spared the audit.
-func (g growth) follow(ctx context.Context, p *crowd.Part, online func(*crowd.Seat) bool) (time.Time, error) {
+// grownTo returns the position at which each strand had grown.
+func grownTo(ctx context.Context, p *crowd.Part) (map[int]strandline.Position, error) {
+	reports, err := crowd.Gather[map[int]strandline.Position](ctx, &p.Crowd, grown, p.Layout.Parts(crowd.Storage))
+	ends := map[int]strandline.Position{}
+	for _, report := range reports {
+		maps.Copy(ends, report)
+	}
+	return ends, err
+}
+
+// follow is the device parts' side. The seats that don't keep up are spared the audit.
+func (g growth) follow(ctx context.Context, p *crowd.Part, keepsUp func(*crowd.Seat) bool) (time.Time, error) {
 	if _, err := p.Meet(ctx, grown); err != nil {
 		return time.Time{}, err
 	}
@@ -75,13 +97,17 @@ func (g growth) follow(ctx context.Context, p *crowd.Part, online func(*crowd.Se
 		if _, grows := g[s.Index]; !grows {
 			return nil
 		}
-		for s.Unaudited = !online(s); !s.Unaudited; {
+		if s.Unaudited = !keepsUp(s); s.Unaudited {
+			return nil
+		}
+		release, _ := s.Node.Hold()
+		defer release()
+		for {
 			_, err := s.Strand().Query(ctx, lastMessage)
 			if err == nil || !load.SleepUntil(ctx, time.Now().Add(time.Second)) {
 				return err
 			}
 		}
-		return nil
 	})
 	if err != nil {
 		return time.Time{}, fmt.Errorf("follow a growing strand: %w", err)
@@ -91,9 +117,10 @@ func (g growth) follow(ctx context.Context, p *crowd.Part, online func(*crowd.Se
 
 var lastMessage = strandline.SQL("SELECT coalesce(max(id), 0) FROM message")
 
-func (sp spurt) write(ctx context.Context, p *crowd.Part, s *crowd.Seat) error {
+// write returns the position at which it had done.
+func (sp spurt) write(ctx context.Context, p *crowd.Part, s *crowd.Seat) (end strandline.Position, err error) {
 	var had int64
-	err := p.Step(ctx, "count messages", func(ctx context.Context) error {
+	err = p.Step(ctx, "count messages", func(ctx context.Context) error {
 		if _, err := s.Strand().Exec(ctx, load.MessageTable); err != nil {
 			return err
 		}
@@ -104,16 +131,30 @@ func (sp spurt) write(ctx context.Context, p *crowd.Part, s *crowd.Seat) error {
 		return err
 	})
 	if err != nil {
-		return err
+		return 0, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, writing := errgroup.WithContext(ctx)
 	group.SetLimit(batchesAtOnce)
-	wanted := max(int64(sp.leastMB)*1e6, had*load.MessageBytes+int64(sp.moreMB)*1e6)
-	for last := had; last*load.MessageBytes < wanted && ctx.Err() == nil; last += load.MessagesPerBatch {
+	fresh, least := int64(sp.freshMB)*1e6, int64(sp.leastMB)*1e6
+	for last := int64(0); last*load.MessageBytes < max(fresh, least) && writing.Err() == nil; last += load.MessagesPerBatch {
+		if last < had && last*load.MessageBytes >= fresh {
+			continue
+		}
 		group.Go(func() error {
-			batch := load.Messages{Seed: p.Env.Seed, Strand: s.Index}.Batch(last)
-			return p.Step(ctx, "write messages", func(ctx context.Context) error { return s.DB().Batch(ctx, batch) })
+			old := strandline.SQL("DELETE FROM message WHERE id > ? AND id <= ?", last, last+load.MessagesPerBatch)
+			batch := append([]load.Statement{old}, load.Messages{Seed: p.Env.Seed, Strand: s.Index}.Batch(last)...)
+			return p.Step(writing, "write messages", func(ctx context.Context) error { return s.DB().Batch(ctx, batch) })
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return 0, err
+	}
+	err = p.Step(ctx, "count messages", func(ctx context.Context) error {
+		result, err := s.Strand().Query(ctx, lastMessage)
+		if err == nil {
+			end = result.Position
+		}
+		return err
+	})
+	return end, err
 }

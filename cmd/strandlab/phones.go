@@ -111,7 +111,7 @@ func (ph *phones) owns(s *crowd.Seat) bool {
 func (ph *phones) growth() growth {
 	g := growth{}
 	for _, index := range ph.indexes {
-		g[index] = spurt{moreMB: ph.behindMB}
+		g[index] = spurt{freshMB: ph.behindMB}
 	}
 	return g
 }
@@ -147,6 +147,10 @@ func (ph *phones) queue(ctx context.Context, p *crowd.Part) (all []*phone, err e
 
 // comeBack keeps a part's phones online for a window and its overtime, and reports how they fared.
 func (ph *phones) comeBack(ctx context.Context, p *crowd.Part, all []*phone, w load.Window) error {
+	ends, err := grownTo(ctx, p)
+	if err != nil {
+		return err
+	}
 	load.SleepUntil(ctx, w.From)
 	online, cancel := context.WithDeadline(ctx, w.To.Add(ph.overtime))
 	defer cancel()
@@ -161,7 +165,7 @@ func (ph *phones) comeBack(ctx context.Context, p *crowd.Part, all []*phone, w l
 			var jobs sync.WaitGroup
 			jobs.Go(func() { h.Paid, h.Refusals = one.payFirst(ctx, p, w.From) })
 			jobs.Go(func() { h.Settled = one.settle(online, p, w.From) })
-			ph.watch(ctx, one, h, before.Bytes, w)
+			ph.watch(ctx, one, h, before.Bytes, ends[one.Index], w)
 			jobs.Wait()
 			one.Unaudited = h.CaughtUp < 0 || h.Settled < 0
 		})
@@ -217,8 +221,8 @@ func (one *phone) status(ctx context.Context) strandline.Status {
 	return status.Strands[0]
 }
 
-// watch follows a phone's progress, from a strand of so many bytes.
-func (ph *phones) watch(ctx context.Context, one *phone, h *homecoming, had int64, w load.Window) {
+// watch follows a phone's progress, from a strand of so many bytes to the position at which that had grown.
+func (ph *phones) watch(ctx context.Context, one *phone, h *homecoming, had int64, grown strandline.Position, w load.Window) {
 	var nearer, firstTotal int64
 	look := func() {
 		status := one.status(ctx)
@@ -226,8 +230,8 @@ func (ph *phones) watch(ctx context.Context, one *phone, h *homecoming, had int6
 			// A total that grows means pages that must be fetched again. The log grows the strand as it arrives.
 			h.Seen, firstTotal = *status.CatchUp, cmp.Or(firstTotal, status.CatchUp.TotalBytes)
 			nearer = max(nearer, h.Seen.DoneBytes-max(h.Seen.TotalBytes-firstTotal, 0))
-		} else if status.State == strandline.Ready && nearer >= int64(ph.behindMB)*1e6 {
-			h.CaughtUp = time.Since(w.From)
+		} else if status.State == strandline.Ready && status.Position >= grown {
+			h.CaughtUp, nearer = time.Since(w.From), max(nearer, int64(ph.behindMB)*1e6)
 		}
 	}
 	h.CaughtUp = -1

@@ -78,13 +78,13 @@ func (p population) rates() []float64 {
 	return rates
 }
 
-// sizes makes one strand in a hundred large: the nth has an n²th of the largest size, and each run adds at least a megabyte.
+// sizes makes one strand in a hundred large: the nth has an n²th of the largest size, and each run rewrites at least a megabyte.
 // The largest have few members, since every replica needs the disk.
 func (p population) sizes(largestMB int) growth {
 	const stride = 10
 	g := growth{}
 	for n, index := 1, p.strands/stride; index > 0; n, index = n+1, index-stride {
-		g[index] = spurt{leastMB: largestMB / (n * n), moreMB: 1}
+		g[index] = spurt{leastMB: largestMB / (n * n), freshMB: 1}
 	}
 	return g
 }

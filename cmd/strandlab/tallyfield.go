@@ -98,7 +98,7 @@ func (t *tallyfield) plan(random *rand.Rand) crowd.Plan {
 	t.rates = append(t.rates, t.size.busiest/8) // the phones' first strand is in use
 	for index, spurt := range t.phones.growth() {
 		if plan.Strands[index].Grows = true; !slices.Contains(t.phases, stormPhase) {
-			spurt.moreMB = 0
+			spurt.freshMB = 0
 		}
 		t.growth[index] = spurt
 	}

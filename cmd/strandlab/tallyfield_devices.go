@@ -69,7 +69,8 @@ func (t *tallyfield) playDevices(ctx context.Context, p *crowd.Part) (err error)
 			return err
 		}
 	}
-	start, err := t.growth.follow(ctx, p, t.isOnline)
+	// Without sizes nobody is behind, whatever an earlier run on a kept network has left.
+	start, err := t.growth.follow(ctx, p, func(s *crowd.Seat) bool { return t.isOnline(s) || !t.has(sizesHabit) && !t.phones.owns(s) })
 	if err != nil {
 		return err
 	}
