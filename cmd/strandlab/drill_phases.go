@@ -1,10 +1,8 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"log"
 	"maps"
 	"slices"
 	"strconv"
@@ -17,6 +15,7 @@ import (
 
 const (
 	steadyPhase      = "steady"
+	barePhase        = "bare" // is steady with no accounts, and so shows what those cost
 	herdPhase        = "herd"
 	stormPhase       = "storm"
 	relayDeathPhase  = "relay-death"
@@ -43,7 +42,7 @@ var breakdowns = map[string]breakdown{
 }
 
 func (d *drill) phaseNames() string {
-	names := slices.Concat([]string{steadyPhase}, d.ownPhases, slices.Sorted(maps.Keys(breakdowns)))
+	names := slices.Concat([]string{steadyPhase, barePhase}, d.ownPhases, slices.Sorted(maps.Keys(breakdowns)))
 	return strings.Join(names, ", ") + ", or xN for N times the load, up to 100"
 }
 
@@ -54,69 +53,44 @@ type phase struct {
 	breakdown
 	// In the gathering before a relay dies, all devices whose home it is come online.
 	gathering load.Window
-	rest      crowd.Stage
+	// rest is the least time until the next phase.
+	rest time.Duration
 }
 
-// schedule is a whole run's load, which every process works out for itself.
-type schedule struct {
-	load.Window
-	warmup crowd.Stage
-	phases []phase
-}
-
-func (d *drill) schedule(start time.Time) (schedule, error) {
-	s := schedule{Window: load.Window{From: start, To: start}}
-	next := func(length time.Duration) load.Window {
-		w := s.After(length)
-		s.To = w.To
-		return w
+// phaseAt returns the phase that has a name and begins at a moment.
+func (d *drill) phaseAt(name string, from time.Time) (phase, error) {
+	p, length := phase{multiple: 1, breakdown: breakdowns[name], rest: d.rest, gathering: load.Window{From: from, To: from}}, d.phase
+	switch {
+	case name == steadyPhase || name == barePhase:
+		p.rest = 0
+	case name == relayDeathPhase:
+		p.gathering.From = from.Add(-d.rest / 2)
+	case p.breakdown == nil && !slices.Contains(d.ownPhases, name):
+		number, isMultiple := strings.CutPrefix(name, "x")
+		if p.multiple, _ = strconv.ParseFloat(number, 64); !isMultiple || !(1 < p.multiple && p.multiple <= 100) {
+			return p, fmt.Errorf("no phase %q: use %s", name, d.phaseNames())
+		}
+	case name == stormPhase:
+		length *= 2
 	}
-	s.warmup = crowd.Stage{Name: "warmup", Window: next(d.warmup)}
+	p.Stage = crowd.Stage{Name: name, Window: load.Window{From: from, To: from.Add(length)}, Accounted: name != barePhase}
+	return p, nil
+}
+
+// phaseAfter is phaseAt for a phase whose gathering begins at a moment.
+func (d *drill) phaseAfter(name string, moment time.Time) phase {
+	p, _ := d.phaseAt(name, moment) // the flags have been checked
+	p, _ = d.phaseAt(name, moment.Add(moment.Sub(p.gathering.From)))
+	return p
+}
+
+func (d *drill) checkPhases() error {
 	for i, name := range d.phases {
-		p, length, rest := phase{multiple: 1, breakdown: breakdowns[name]}, d.phase, d.rest
-		switch name {
-		case steadyPhase:
-			rest = 0
-		case relayDeathPhase:
-			p.gathering = next(d.rest / 2)
-		case stormPhase:
-			if length *= 2; slices.Index(d.phases, name) < i {
-				return s, errors.New("a run has one storm at most")
-			}
+		if _, err := d.phaseAt(name, time.Time{}); err != nil {
+			return err
 		}
-		if name != steadyPhase && p.breakdown == nil && !slices.Contains(d.ownPhases, name) {
-			number, isMultiple := strings.CutPrefix(name, "x")
-			if p.multiple, _ = strconv.ParseFloat(number, 64); !isMultiple || !(1 < p.multiple && p.multiple <= 100) {
-				return s, fmt.Errorf("no phase %q: use %s", name, d.phaseNames())
-			}
-		}
-		p.Stage = crowd.Stage{Name: name, Window: next(length)}
-		p.rest = crowd.Stage{Name: name + "-rest", Window: next(rest)}
-		s.phases = append(s.phases, p)
-	}
-	return s, nil
-}
-
-func (s schedule) stages() []crowd.Stage {
-	stages := []crowd.Stage{s.warmup}
-	for _, p := range s.phases {
-		if stages = append(stages, p.Stage); p.rest.Seconds() > 0 {
-			stages = append(stages, p.rest)
-		}
-	}
-	return stages
-}
-
-// arrange sets the faults up, and has each stage logged as it begins.
-func (s schedule) arrange(ctx context.Context, c *crowd.Conductor) error {
-	for _, stage := range s.stages() {
-		time.AfterFunc(time.Until(stage.From), func() { log.Print("phase: ", stage.Name) })
-	}
-	for _, p := range s.phases {
-		for role, fault := range p.breakdown {
-			if err := c.Disturb(ctx, victim(c.Layout, role), fault, p.Window); err != nil {
-				return err
-			}
+		if name == stormPhase && slices.Index(d.phases, name) < i {
+			return errors.New("a run has one storm at most")
 		}
 	}
 	return nil

@@ -1,8 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/strandline/strandline/internal/lab/crowd"
 	"github.com/strandline/strandline/internal/lab/load"
@@ -13,8 +18,11 @@ import (
 type drillResult struct {
 	Network string  `json:"network"`
 	Scale   float64 `json:"scale"`
-	Devices int     `json:"devices"`
-	Strands int     `json:"strands"`
+	Slice   bool    `json:"slice,omitempty"`
+	// HostsInMemory says that the servers' folders have no disk, so that their syncs cost nothing.
+	HostsInMemory bool `json:"hosts_in_memory,omitempty"`
+	Devices       int  `json:"devices"`
+	Strands       int  `json:"strands"`
 	// Each of these is the worst of the phases at the usual load.
 	AnsweredShare float64 `json:"answered_share"`
 	AnsweredPerS  float64 `json:"answered_per_s"`
@@ -28,17 +36,42 @@ type drillResult struct {
 	Phases      []phaseResult   `json:"phases"`
 	Replicas    int             `json:"audited_replicas"`
 	LoadAverage float64         `json:"load_average"`
+	// PeakMemoryMB is the most that any machine had in use, for anyone, until the audit.
+	PeakMemoryMB int64      `json:"peak_memory_mb"`
+	Seconds      runSeconds `json:"seconds"`
 	rig.Verdict
 
 	headlined bool
+}
+
+// runSeconds divides a run's time. Forming includes levelling, and growing is whatever else comes before the load.
+type runSeconds struct {
+	Forming float64 `json:"forming"`
+	Growing float64 `json:"growing"`
+	Phases  float64 `json:"phases"`
+	Audit   float64 `json:"audit"`
+}
+
+func secondsSince(moment time.Time) float64 { return time.Since(moment).Round(time.Second).Seconds() }
+
+// describe notes all that is known when the load starts.
+func (r *drillResult) describe(d *drill, c *crowd.Conductor, start time.Time) {
+	r.Network, r.Scale, r.Slice = c.Layout.Network(), d.scale, d.slice
+	r.HostsInMemory = !c.Layout.Spread() && rig.IsInMemory(cmp.Or(c.Layout.Data, c.Env.Dir))
+	r.Seconds.Forming, r.Seconds.Growing = c.Formed.Round(time.Second).Seconds(), start.Sub(c.Ready).Round(time.Second).Seconds()
 }
 
 type phaseResult struct {
 	Name     string  `json:"name"`
 	Multiple float64 `json:"multiple"`
 	// RecoveredS runs from the start of a fault, or from the end of an overload. It is the whole time if Recovered is false.
-	RecoveredS float64      `json:"recovered_s"`
-	Recovered  bool         `json:"recovered"`
+	RecoveredS float64 `json:"recovered_s"`
+	Recovered  bool    `json:"recovered"`
+	// Tainted says that the network had not recovered when the phase began.
+	Tainted bool `json:"tainted,omitempty"`
+	// RestedS is how long the rest afterwards lasted. Lulled says that it was not enough, so that the load was stopped for a while.
+	RestedS    float64      `json:"rested_s,omitempty"`
+	Lulled     bool         `json:"lulled,omitempty"`
 	PerPayment paymentCost  `json:"per_payment"`
 	All        load.Summary `json:"all"`
 	// Busy is the payments by online devices into busy strands, and Cold those by devices that had no socket open.
@@ -52,6 +85,11 @@ type phaseResult struct {
 	Spared load.Summary                  `json:"spared,omitzero"`
 	Rest   load.Summary                  `json:"rest,omitzero"`
 	Costs  map[crowd.Role]crowd.RoleCost `json:"costs"`
+	// Where is what ran out, and Tail why the slowest payments were slow.
+	Where map[crowd.Role]crowd.Breakdown `json:"where,omitempty"`
+	Tail  map[string]crowd.Circumstance  `json:"tail,omitempty"`
+	// ByFounder divides All by the server that founded each strand, and usually leads it.
+	ByFounder []load.Summary `json:"by_founder"`
 }
 
 // paymentCost is all that a role spent in a phase, for each payment answered.
@@ -98,18 +136,24 @@ func (r *drillResult) add(p phaseResult) {
 
 // audit ends the run.
 func (r *drillResult) audit(ctx context.Context, c *crowd.Conductor) error {
+	began := time.Now()
 	outcome, err := c.Finish(ctx)
+	r.PeakMemoryMB, r.Seconds.Audit = outcome.PeakMemoryMB(), secondsSince(began)
 	r.Levelling, r.Replicas, r.Verdict = c.Levelling, outcome.Replicas, outcome.Verdict
 	return err
 }
 
 func (p phaseResult) String() string {
-	return fmt.Sprintf("RESULT %s: %.2f%% answered, goodput %.0f/s; p99 %.0f ms, busy %.0f, cold %.0f; recovered: %v after %.1f s; each payment %+v",
-		p.Name, 100*p.All.AnsweredShare, p.All.GoodputPerS, p.All.P99Ms, p.Busy.P99Ms, p.Cold.P99Ms, p.Recovered, p.RecoveredS, p.PerPayment)
+	lines := []string{fmt.Sprintf("RESULT %s: %.2f%% answered, goodput %.0f/s; p99 %.0f ms, busy %.0f, cold %.0f; recovered: %v after %.1f s; each payment %+v",
+		p.Name, 100*p.All.AnsweredShare, p.All.GoodputPerS, p.All.P99Ms, p.Busy.P99Ms, p.Cold.P99Ms, p.Recovered, p.RecoveredS, p.PerPayment)}
+	for _, role := range slices.Sorted(maps.Keys(p.Where)) {
+		lines = append(lines, fmt.Sprintf("  %s: %s", role, p.Where[role]))
+	}
+	return strings.Join(lines, "\n")
 }
 
 func (d *drill) sumUp(c *crowd.Conductor, p phase, outcome crowd.Outcome) phaseResult {
-	counts := p.counts(c)
+	counts, busiest := p.counts(c), slices.Index(d.rates, slices.Max(d.rates))
 	of := func(keep func(strand int, class uint8) bool) load.Summary {
 		kept := outcome.Select(func(strand int, r load.Record) bool { return keep(strand, r.Class) && counts(strand, r) })
 		if len(kept) == 0 {
@@ -127,6 +171,16 @@ func (d *drill) sumUp(c *crowd.Conductor, p phase, outcome crowd.Outcome) phaseR
 		r.Struck = of(func(strand int, _ uint8) bool { return p.strikes(c, strand) })
 		r.Spared = of(func(strand int, _ uint8) bool { return !p.strikes(c, strand) })
 	}
+	for server := range c.Plan.Servers {
+		r.ByFounder = append(r.ByFounder, of(func(strand int, _ uint8) bool { return c.Plan.Strands[strand].Servers[0] == server }))
+	}
+	r.Where, r.Tail = outcome.Breakdowns(p.Window), c.Tail(outcome, p.Window, counts, map[string]crowd.Trait{
+		"busy_strand":    func(strand int, _ load.Record) bool { return d.isBusy(strand) },
+		"busiest_strand": func(strand int, _ load.Record) bool { return strand == busiest },
+		"founder_struck": func(strand int, _ load.Record) bool {
+			return p.breakdown[crowd.Storage] != "" && c.Layout.PartOf(crowd.Storage, c.Plan.Strands[strand].Servers[0]) == victim(c.Layout, crowd.Storage)
+		},
+	})
 	r.PerPayment = costOfEach(r.Costs, r.All.AnsweredPerS)
 	return r
 }

@@ -46,6 +46,8 @@ func TestWrongUsageIsExplained(t *testing.T) {
 		"idle --events eclipse":                   "--events takes",
 		"sizes --megabytes 20,0":                  "--megabytes must be above zero",
 		"tallyfield --phases dusk":                "no phase",
+		"tallyfield --slice --phases storm,storm": "one storm",
+		"payday --slice --phases storm":           "no phase",
 		"overload --bottlenecks moon":             "--bottlenecks takes",
 		"gray --cases relay:disk":                 "no case",
 		"gray --onset slyly":                      "--onset takes",
@@ -60,13 +62,18 @@ func TestWrongUsageIsExplained(t *testing.T) {
 }
 
 // freePorts returns the first of two neighbours, below the ports that outgoing connections and dev networks take.
+// A socket on the third holds them until the test ends, against the tests of other processes.
 func freePorts(t *testing.T) int {
 	free := func(port int) bool {
 		l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
 		return err == nil && l.Close() == nil
 	}
-	for port := 9100 + os.Getpid()%400*2; port < 10000; port += 2 {
-		if free(port) && free(port+1) {
+	for port := 9100 + os.Getpid()%200*3; port < 10000; port += 3 {
+		claim, err := net.ListenPacket("udp", fmt.Sprint("127.0.0.1:", port+2))
+		if err != nil {
+			continue
+		}
+		if t.Cleanup(func() { _ = claim.Close() }); free(port) && free(port+1) {
 			return port
 		}
 	}

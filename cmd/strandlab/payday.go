@@ -3,8 +3,8 @@ package main
 import (
 	"context"
 	"log"
+	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,16 +26,19 @@ const (
 const (
 	leastSmall, mostSmall = 10, 30
 	// Every phone of one small strand in replicaEvery keeps a replica. So does one device in stallEvery of a market, which stays online.
-	replicaEvery, stallEvery = 10, 40
-	sleepersPerPart          = 40000
-	oneMachinePayday         = 0.02
+	replicaEvery, stallEvery      = 10, 40
+	sleepersPerPart, slicePerPart = 40000, 10000
+	oneMachinePayday              = 0.02
+	// A fifth has three hosts. Its three relays have a fifth of the bandwidth of twelve.
+	paydaySlice = "--scale 0.2 --relays 3 --cap-mbit 12.8 --phases steady,both-die,x1.6 " + sliceTimes
 )
 
 // payday is a million members on small hosts and thin relays, nearly all of whom open their app to pay.
 // The small strands come first in its plan, and then the markets.
 type payday struct {
 	drill
-	servers, marketSize, capMbit int
+	servers, marketSize int
+	capMbit             float64
 
 	small, markets int
 }
@@ -66,17 +69,17 @@ type payersOfOne struct {
 
 func paydayCommand() *cobra.Command {
 	d := &payday{drill: drill{
-		layout:     crowd.Layout{Relays: 12, Profile: netlab.LTE, FormsFast: true, CapsOnlyRelays: true, ServerMB: 4000},
-		auditShare: 1, serverCores: 1, phases: []string{steadyPhase, bothDiePhase},
+		layout:     crowd.Layout{Relays: 12, Profile: netlab.LTE, FormsFast: true, CapsOnlyRelays: true, ServerMB: 4000, ServerCores: 1},
+		auditShare: 1, phases: []string{steadyPhase, bothDiePhase},
 	}}
 	cmd := scenario("payday", "Runs a million members on small hosts and thin relays, and loses one of each", d.run)
-	d.addFlags(cmd, "1,200,000 devices, 50,100 strands and 2,500 payments a second", oneMachinePayday)
+	d.addFlags(cmd, "1,200,000 devices, 50,100 strands and 2,500 payments a second", oneMachinePayday, paydaySlice)
 	flags := cmd.Flags()
 	flags.IntVar(&d.servers, "servers", 0, "storage servers (default: 15 times the scale, and at least 3)")
 	flags.IntVar(&d.marketSize, "market-size", 2000, "the members of each market")
-	flags.IntVar(&d.capMbit, "cap-mbit", 16, "the uplink of each relay during the phases (0: no cap)")
+	flags.Float64Var(&d.capMbit, "cap-mbit", 16, "the uplink of each relay during the phases (0: no cap)")
 	cmd.Args = cobra.MatchAll(cmd.Args, positive("market-size"), func(*cobra.Command, []string) error {
-		if min(d.servers, d.capMbit) < 0 {
+		if d.servers < 0 || !(d.capMbit >= 0) {
 			return errNegativeSize
 		}
 		return nil
@@ -93,8 +96,11 @@ func (d *payday) run(ctx context.Context, env rig.Env) (paydayResult, error) {
 	}
 	if machines := max(len(l.DeviceMachines), 1); l.DeviceParts == 0 {
 		l.DeviceParts = machines * max(plan.Devices/machines/sleepersPerPart+1, min(plan.Devices/1000, 4))
+		if d.slice { // enough to keep the machine busy while they join
+			l.DeviceParts = max(l.DeviceParts, plan.Devices/slicePerPart)
+		}
 	}
-	l.Cap, l.DeviceBytes = netlab.Rate(d.capMbit)*netlab.Mbit, int64(plan.Devices/replicaEvery+1)*1e6
+	l.Cap, l.DeviceBytes = netlab.Rate(d.capMbit*float64(netlab.Mbit)), int64(plan.Devices/replicaEvery+1)*1e6
 	script := crowd.Script[paydayResult]{Conduct: d.conduct, Relay: d.playRelay, Storage: d.playStorage, Device: d.playDevices}
 	return crowd.Run(ctx, env, *l, plan, script)
 }
@@ -163,6 +169,7 @@ func (d *payday) conduct(ctx context.Context, c *crowd.Conductor) (r paydayResul
 	if err := c.CapLinks(ctx); err != nil {
 		return r, err
 	}
+	load.SleepUntil(ctx, time.Now().Add(d.warmup/4)) // the relays restart with their caps, and the hosts must find them again
 	start, err := c.Meet(ctx, inPlace)
 	if err != nil {
 		return r, err
@@ -214,11 +221,10 @@ func (d *payday) playStorage(ctx context.Context, p *crowd.Part) error {
 	if _, err := p.Meet(ctx, missed); err != nil {
 		return err
 	}
-	start, err := p.Meet(ctx, inPlace)
-	if err != nil {
+	if _, err := p.Meet(ctx, inPlace); err != nil {
 		return err
 	}
-	return d.serve(ctx, p, start)
+	return serve(ctx, p, func(crowd.Stage) {})
 }
 
 // leaveBehind makes the payments that each phone has missed. In the long run that is one by each other member,
@@ -258,22 +264,19 @@ func (d *payday) playDevices(ctx context.Context, p *crowd.Part) error {
 		}
 		return r
 	}
-	var offering sync.WaitGroup
-	offer := func(stream int, w load.Window, multiple float64) {
-		random := p.Env.Random(p.Stream(stream))
-		rate := func(s *crowd.Seat) float64 {
-			return multiple * d.share * d.rates[s.Index] / float64(len(p.Plan.Strands[s.Index].Members))
-		}
-		offering.Go(func() { p.Offer(ctx, random, crowd.Traffic{Window: w, Linger: d.linger, Rate: rate, Pay: pay}) })
+	streams := 0
+	err = d.offerLoad(ctx, p, start, people{
+		traffic: func(multiple float64) crowd.Traffic {
+			return crowd.Traffic{Pay: pay, Rate: func(s *crowd.Seat) float64 {
+				return multiple * d.share * d.rates[s.Index] / float64(len(p.Plan.Strands[s.Index].Members))
+			}}
+		},
+		random:  func() *rand.Rand { streams++; return p.Env.Random(p.Stream(streams - 1)) },
+		prepare: func(phase) {},
+	})
+	if err != nil {
+		return err
 	}
-	s := d.observe(ctx, p, start)
-	offer(0, s.Window, 1)
-	for i, phase := range s.phases {
-		if phase.multiple > 1 {
-			offer(1+i, phase.Window, phase.multiple-1)
-		}
-	}
-	offering.Wait()
 	load.SleepUntil(ctx, time.Now().Add(d.linger+time.Second))
 	return crowd.Report(ctx, p, "wakings", p.Wakings())
 }

@@ -22,6 +22,16 @@ const (
 	wholeLargestMB = 2000
 	// oneMachineScale is the default where no machines are named.
 	oneMachineScale = 0.1
+	// A quarter has three hosts. A seventh of its devices is as large a share as 15,000 of 110,000.
+	// Each host stores a quarter of the ten strands to which phones return. Together the phones lack five times what they can fetch in a storm.
+	tallyfieldSlice = "--scale 0.25 --relays 7 --phone-strands 3 --behind-mb 20 --phases steady,relay-death,server-death,storm,x3 " + sliceTimes
+)
+
+const (
+	// sliceDeviceBytes is enough, since few of a slice's sleepers have the time to catch up.
+	sliceDeviceBytes = 40e9
+	// The devices' heaps hold 30 GB, and so can't be let to double.
+	sliceDeviceGarbage = 30
 )
 
 // tallyfield runs the whole network through its phases.
@@ -43,12 +53,12 @@ type tallyfieldResult struct {
 
 func tallyfieldCommand() *cobra.Command {
 	t := &tallyfield{phones: phones{strands: 10, behindMB: 100, queued: 50}, drill: drill{
-		layout: crowd.Layout{Relays: 12, Profile: netlab.Broadband}, auditShare: 1, serverCores: 2,
+		layout: crowd.Layout{Relays: 12, Profile: netlab.Broadband, ServerCores: 2}, auditShare: 1,
 		phases:    []string{steadyPhase, herdPhase, relayDeathPhase, relayCrawlPhase, serverDeathPhase, stormPhase, "x4", "x10"},
 		ownPhases: []string{herdPhase, stormPhase},
 	}}
 	cmd := scenario("tallyfield", "Runs the whole network: at its peak, far beyond it, and through each failure", t.run)
-	t.addFlags(cmd, "110,000 devices, 25,000 strands and 6,000 payments a second", oneMachineScale)
+	t.addFlags(cmd, "110,000 devices, 25,000 strands and 6,000 payments a second", oneMachineScale, tallyfieldSlice)
 	flags := cmd.Flags()
 	t.phones.addFlags(flags)
 	flags.Lookup("phones").Usage += " (default: 5,000 times the scale)"
@@ -79,7 +89,9 @@ func (t *tallyfield) fit() {
 	byDefault(&t.largestMB, wholeLargestMB, 1)
 	t.size.members, t.size.devices, t.size.strands = scaled(whole.members, leastMembers), scaled(whole.devices, leastMembers), scaled(whole.strands, 1)
 	t.size.rate = whole.rate * t.scale
-	t.size.busiest = min(whole.busiest, t.size.rate/4)
+	if t.size.busiest = min(whole.busiest, t.size.rate/4); t.slice { // some hosts have the whole of it
+		t.size.busiest = min(whole.busiest, t.size.rate/3)
+	}
 	t.rates = t.size.rates()
 }
 
@@ -121,7 +133,10 @@ func (t *tallyfield) run(ctx context.Context, env rig.Env) (tallyfieldResult, er
 	if t.layout.StorageParts == 0 {
 		t.layout.StorageParts = plan.Servers
 	}
-	t.layout.DeviceBytes = t.growth.deviceBytes(plan)
+	if t.layout.DeviceBytes = t.growth.deviceBytes(plan); t.slice {
+		t.layout.DeviceBytes = min(t.layout.DeviceBytes, sliceDeviceBytes)
+		t.layout.DeviceGarbage = sliceDeviceGarbage
+	}
 	script := crowd.Script[tallyfieldResult]{Conduct: t.conduct, Relay: t.playRelay, Storage: t.playStorage, Device: t.playDevices}
 	return crowd.Run(ctx, env, t.layout.Fit(plan), plan, script)
 }
@@ -147,9 +162,8 @@ func (t *tallyfield) conduct(ctx context.Context, c *crowd.Conductor) (r tallyfi
 }
 
 func (t *tallyfield) playStorage(ctx context.Context, p *crowd.Part) error {
-	start, err := t.growth.lead(ctx, p)
-	if err != nil {
+	if _, err := t.growth.lead(ctx, p); err != nil {
 		return err
 	}
-	return t.serve(ctx, p, start)
+	return serve(ctx, p, func(crowd.Stage) {})
 }

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -74,39 +76,37 @@ func (t *tallyfield) playDevices(ctx context.Context, p *crowd.Part) (err error)
 	if err != nil {
 		return err
 	}
-	s, d := t.observe(ctx, p, start), &devices{tallyfield: t, part: p}
-	living, stop := context.WithDeadline(ctx, s.To)
-	defer stop()
+	d := &devices{tallyfield: t, part: p}
+	living, stop := context.WithCancel(ctx)
 	d.keepHabits(living)
-	d.offer(ctx, s.Window, 1)
-	for _, phase := range s.phases {
-		switch {
-		case phase.multiple > 1:
-			d.offer(ctx, phase.Window, phase.multiple-1)
-		case phase.Name == herdPhase:
-			d.stampede(ctx, phase.From)
-		case phase.Name == relayDeathPhase:
-			d.gather(ctx, phase)
-		case phase.Name == stormPhase:
-			d.running.Go(func() { err = t.phones.comeBack(ctx, p, sleepers, phase.Window) })
-		}
-	}
+	var stormErr error
+	err = t.offerLoad(ctx, p, start, people{
+		traffic: func(multiple float64) crowd.Traffic {
+			return crowd.Traffic{Pay: d.pay, Rate: func(s *crowd.Seat) float64 { return d.share * multiple * d.rateOf(s) }}
+		},
+		random: func() *rand.Rand { return p.Env.Random(d.nextStream()) },
+		prepare: func(phase phase) {
+			switch phase.Name {
+			case herdPhase:
+				d.stampede(ctx, phase.From)
+			case relayDeathPhase:
+				d.gather(ctx, phase)
+			case stormPhase:
+				d.running.Go(func() { stormErr = t.phones.comeBack(ctx, p, sleepers, phase.Window) })
+			}
+		},
+	})
+	stop()
 	d.running.Wait()
 	for _, s := range p.Seats {
 		s.Unaudited = s.Unaudited || !t.isAudited(s)
 	}
-	return err
+	return errors.Join(err, stormErr)
 }
 
 func (d *devices) nextStream() int {
 	d.streams++
 	return d.part.Stream(d.streams)
-}
-
-func (d *devices) offer(ctx context.Context, w load.Window, multiple float64) {
-	random := d.part.Env.Random(d.nextStream())
-	rate := func(s *crowd.Seat) float64 { return d.share * multiple * d.rateOf(s) }
-	d.running.Go(func() { d.part.Offer(ctx, random, crowd.Traffic{Window: w, Linger: d.linger, Rate: rate, Pay: d.pay}) })
 }
 
 // rateOf shares a strand's payments equally among its members. In a busy one they mostly use the device that stays online.

@@ -16,10 +16,14 @@ type Conductor struct {
 	Crowd
 	// Levelling is set if the plan is Settled.
 	Levelling Levelling
+	// Formed is how long it took until all were ready.
+	Formed time.Duration
 	// verdict holds the violations from before the script.
 	verdict rig.Verdict
 	failed  map[int]bool // relays
 	outages map[PartID]int
+	// stages counts those that have been announced.
+	stages int
 	// meeting lists the roles that come to meetings. While the script runs, those are the ones that it has a function for.
 	meeting []Role
 }

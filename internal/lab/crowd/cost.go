@@ -1,14 +1,8 @@
 package crowd
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"fmt"
-	"log"
 	"os"
-	"path/filepath"
-	"runtime/pprof"
 	"slices"
 	"time"
 
@@ -27,8 +21,13 @@ type sample struct {
 	Relayed map[string]float64 `json:",omitempty"`
 	// Late and Sync are the worst since the sample before.
 	Late, Sync time.Duration
-	Machine    rig.MachineTime
-	Overflows  int64
+	// Collecting is for how long since then a garbage collection was underway.
+	Collecting time.Duration
+	// MachineMemory is what the part's machine could not give to a new program.
+	MachineMemory int64
+	Machine       rig.MachineTime
+	TCPAccepted   int64
+	Overflows     int64
 }
 
 // RoleCost is what all the parts of a role took over a window.
@@ -40,6 +39,8 @@ type RoleCost struct {
 	MemoryMB     int64   `json:"memory_mb"`
 	// SentMbit is a second, headers included. It is zero on loopback.
 	SentMbit float64 `json:"sent_mbit_s"`
+	// TCPAccepted counts the connections that the networks of its parts took. On loopback those are all the machine's.
+	TCPAccepted int64 `json:"tcp_accepted"`
 	// Relayed is what relays sent a second: [Packets], and under the name of each class the bytes of its sessions' packets.
 	Relayed map[string]float64 `json:"-"`
 	Strain  Strain             `json:"strain"`
@@ -64,13 +65,13 @@ func (p *Part) relayed() map[string]float64 {
 
 // startMeter samples this process until the scripts have ended, and then reports. It goes on sampling for the bulletins.
 func (p *Part) startMeter(ctx context.Context) {
-	take := func(late, sync time.Duration) {
-		s := sample{time.Now(), rig.UsageOf(os.Getpid()), p.sentBytes(), p.relayed(), late, sync, rig.ReadMachineTime(), rig.UDPOverflows()}
+	take := func(late, sync, collecting time.Duration) {
+		s := sample{time.Now(), rig.UsageOf(os.Getpid()), p.sentBytes(), p.relayed(), late, sync, collecting, rig.MachineMemory(), rig.ReadMachineTime(), rig.TCPAccepted(), rig.UDPOverflows()}
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.samples = append(p.samples, s)
 	}
-	take(0, 0)
+	take(0, 0, 0)
 	go func() {
 		for ctx.Err() == nil {
 			take(p.awaitSample(ctx))
@@ -96,6 +97,21 @@ func indexAt(samples []sample, moment time.Time) int {
 	return min(i, len(samples)-1)
 }
 
+// during returns the samples from the first in a window to the first after it.
+func during(samples []sample, w load.Window) []sample {
+	return samples[indexAt(samples, w.From) : indexAt(samples, w.To)+1]
+}
+
+// PeakMemoryMB is the most that any of the machines had in use.
+func (o Outcome) PeakMemoryMB() (most int64) {
+	for _, samples := range o.samples {
+		for _, s := range samples {
+			most = max(most, s.MachineMemory/1e6)
+		}
+	}
+	return most
+}
+
 func (p *Part) isFirstHere() bool {
 	return p.ID.Index == slices.IndexFunc(p.Layout.Parts(p.ID.Role), p.Layout.runsHere)
 }
@@ -112,21 +128,21 @@ func (p *Part) sentBytes() int64 {
 	}
 }
 
-func (c *Conductor) gatherSamples(ctx context.Context, topic string) (map[PartID][]sample, error) {
+func gatherLiving[T any](ctx context.Context, c *Conductor, topic string) (map[PartID]T, error) {
 	parts := c.Living(roles...)
-	reports, err := Gather[[]sample](ctx, &c.Crowd, topic, parts)
-	samples := map[PartID][]sample{}
+	reports, err := Gather[T](ctx, &c.Crowd, topic, parts)
+	byPart := map[PartID]T{}
 	for i, report := range reports {
-		samples[parts[i]] = report
+		byPart[parts[i]] = report
 	}
-	return samples, err
+	return byPart, err
 }
 
 // Costs returns what each role took over a window. A relay that was failed is left out.
 func (o Outcome) Costs(w load.Window) map[Role]RoleCost {
 	costs := map[Role]RoleCost{}
 	for id, samples := range o.samples {
-		samples = samples[indexAt(samples, w.From) : indexAt(samples, w.To)+1]
+		samples = during(samples, w)
 		first, last := samples[0], samples[len(samples)-1]
 		seconds := last.At.Sub(first.At).Seconds()
 		cores := load.Ratio((last.CPU - first.CPU).Seconds(), seconds)
@@ -138,40 +154,9 @@ func (o Outcome) Costs(w load.Window) map[Role]RoleCost {
 		costs[id.Role] = RoleCost{
 			Processes: c.Processes + 1, Cores: load.Ratio(c.Cores+cores, 1), BusiestCores: max(c.BusiestCores, cores),
 			MemoryMB: c.MemoryMB + last.Memory/1e6, Relayed: relayed, Strain: c.Strain.orWorse(strainOver(samples)),
-			SentMbit: load.Ratio(c.SentMbit+load.Ratio(float64(last.SentBytes-first.SentBytes)*8/1e6, seconds), 1),
+			TCPAccepted: c.TCPAccepted + last.TCPAccepted - first.TCPAccepted,
+			SentMbit:    load.Ratio(c.SentMbit+load.Ratio(float64(last.SentBytes-first.SentBytes)*8/1e6, seconds), 1),
 		}
 	}
 	return costs
-}
-
-// beginStage starts new profiles, if this part saves any.
-func (p *Part) beginStage(ctx context.Context, name string) {
-	if p.stages != nil {
-		select {
-		case p.stages <- name:
-		case <-ctx.Done():
-		}
-	}
-}
-
-// profile saves a set of profiles for each stage, and for each minute of a long one. Names hold the time of day at its end.
-func (p *Part) profile(ctx context.Context) {
-	for stage, next := "forming", "forming"; ctx.Err() == nil; stage = next {
-		var cpu, heap, goroutines bytes.Buffer
-		err := errors.Join(os.MkdirAll(p.Layout.Profiles, 0o755), pprof.StartCPUProfile(&cpu))
-		select {
-		case next = <-p.stages:
-		case <-time.After(time.Minute + time.Second):
-		case <-ctx.Done():
-		}
-		pprof.StopCPUProfile()
-		err = errors.Join(err, pprof.Lookup("heap").WriteTo(&heap, 0), pprof.Lookup("goroutine").WriteTo(&goroutines, 0))
-		for kind, profile := range map[string][]byte{"cpu": cpu.Bytes(), "heap": heap.Bytes(), "goroutines": goroutines.Bytes()} {
-			name := fmt.Sprintf("%s-%s-%s-%s.prof", p.ID.Role, time.Now().Format("150405"), stage, kind)
-			err = errors.Join(err, os.WriteFile(filepath.Join(p.Layout.Profiles, name), profile, 0o644))
-		}
-		if err != nil {
-			log.Print("save profiles: ", err)
-		}
-	}
 }

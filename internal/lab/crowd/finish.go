@@ -23,7 +23,8 @@ type Outcome struct {
 	// Replicas counts those that were audited.
 	Replicas int
 	rig.Verdict
-	samples map[PartID][]sample
+	samples  map[PartID][]sample
+	accounts map[PartID]account
 }
 
 type audited struct {
@@ -37,7 +38,7 @@ func (c *Conductor) Finish(ctx context.Context) (o Outcome, err error) {
 	if _, err := c.Meet(ctx, "done"); err != nil {
 		return o, err
 	}
-	if o.samples, err = c.gatherSamples(ctx, "samples"); err != nil {
+	if o.samples, err = gatherLiving[[]sample](ctx, c, "samples"); err != nil {
 		return o, err
 	}
 	log.Print("racing for the last credit, and auditing")
@@ -89,7 +90,7 @@ func (c *Conductor) dealRecords(ctx context.Context, all map[int][]load.Record) 
 
 // finish is the parts' side of Finish. A founder checks its ledger against the records, and every other replica must equal it.
 func (p *Part) finish(ctx context.Context) error {
-	p.beginStage(ctx, "audit")
+	p.cutProfile(ctx, cut{next: "audit"})
 	result := audited{Verdict: p.drain(ctx)}
 	if err := p.saveLightDevices(); err != nil {
 		return err

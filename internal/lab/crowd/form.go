@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/lab/load"
 )
 
@@ -25,6 +26,8 @@ const (
 	roundsAtOnce = 3
 	// joinsAtOnce is for each process. Many more would only queue at the servers.
 	joinsAtOnce = 12
+	// An invitation mostly waits for relays. A server makes so many at once in each of so many strands.
+	invitationsAtOnce, invitingAtOnce = 16, 12
 	// stepTime bounds one try at one step of forming or auditing. A step is tried a few times.
 	stepTime  = time.Minute
 	stepTries = 3
@@ -49,15 +52,21 @@ type invitation struct {
 	Link                       string
 }
 
-// rounds cuts the plan's strands into runs of indexes.
+// rounds cuts the plan's strands into groups. The largest come first, since a strand's joins
+// follow one another, and the rest can go on beside them.
 func (p Plan) rounds() (rounds [][]int) {
-	seats := seatsPerRound
+	sizes, order := make([]int, len(p.Strands)), make([]int, len(p.Strands))
 	for index, s := range p.Strands {
+		sizes[index], order[index] = len(s.Servers)+len(slices.Concat(s.Members...)), index
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return sizes[b] - sizes[a] })
+	seats := seatsPerRound
+	for _, index := range order {
 		if seats >= seatsPerRound {
 			rounds, seats = append(rounds, nil), 0
 		}
 		rounds[len(rounds)-1] = append(rounds[len(rounds)-1], index)
-		seats += len(s.Servers) + len(slices.Concat(s.Members...))
+		seats += sizes[index]
 	}
 	return rounds
 }
@@ -119,7 +128,9 @@ func (p *Part) form(ctx context.Context) (err error) {
 		}
 	}
 	if p.run.Number > 0 {
-		err = p.findSeats(ctx)
+		if err = p.findSeats(ctx); err == nil {
+			err = p.emptyLedgers(ctx)
+		}
 	} else {
 		joining := semaphore.NewWeighted(joinsAtOnce)
 		err = p.Plan.eachRound(ctx, func(ctx context.Context, round int, strands []int) error {
@@ -130,7 +141,7 @@ func (p *Part) form(ctx context.Context) (err error) {
 		}
 	}
 	slices.SortFunc(p.Seats, func(a, b *Seat) int { return cmp.Or(a.Index-b.Index, a.Node.Number-b.Node.Number) })
-	if err != nil || !p.Plan.Settled {
+	if p.tuneCollector(); err != nil || !p.Plan.Settled {
 		return err
 	}
 	return p.level(ctx)
@@ -193,7 +204,7 @@ func (c *Conductor) form(ctx context.Context) (err error) {
 					return err
 				}
 			}
-			log.Printf("strands %d to %d formed after %.0f s", strands[0], slices.Max(strands), time.Since(start).Seconds())
+			log.Printf("round %d, of %d strands, formed after %.0f s", round+1, len(strands), time.Since(start).Seconds())
 			return nil
 		})
 	}
@@ -209,7 +220,8 @@ func (c *Conductor) form(ctx context.Context) (err error) {
 		return err
 	}
 	c.Ready, err = c.Meet(ctx, "ready")
-	log.Printf("ready after %.0f s", time.Since(start).Seconds())
+	c.Formed = time.Since(start)
+	log.Printf("ready after %.0f s", c.Formed.Seconds())
 	return err
 }
 
@@ -237,23 +249,18 @@ func (p *Part) invite(ctx context.Context, topic string, founded []*Seat, w wave
 	if p.ID.Role != Storage {
 		return nil
 	}
-	var all []invitation
-	founders := map[int]*Seat{}
-	for _, s := range founded {
-		all, founders[s.Index] = append(all, p.Plan.Strands[s.Index].invitees(s.Index, w)...), s
-	}
 	var mu sync.Mutex
 	byPart := map[PartID][]invitation{}
-	err := Each(ctx, all, func(ctx context.Context, i invitation) error {
-		return p.persist(ctx, "invite to "+strandName(i.Strand), func(ctx context.Context) error {
-			made, err := founders[i.Strand].Strand().Invite(ctx, i.options())
-			if i.Link = made.Link; err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				to := p.Layout.PartOf(i.role(), i.Node)
-				byPart[to] = append(byPart[to], i)
-			}
-			return err
+	err := eachOf(ctx, founded, invitingAtOnce, func(ctx context.Context, s *Seat) error {
+		return eachOf(ctx, p.Plan.Strands[s.Index].invitees(s.Index, w), invitationsAtOnce, func(ctx context.Context, i invitation) error {
+			return p.persist(ctx, "invite to "+strandName(i.Strand), func(ctx context.Context) error {
+				made, err := s.Strand().Invite(ctx, i.options())
+				if i.Link = made.Link; err == nil {
+					to := p.Layout.PartOf(i.role(), i.Node)
+					task.Locked(&mu, func() { byPart[to] = append(byPart[to], i) })
+				}
+				return err
+			})
 		})
 	})
 	if err != nil {
@@ -271,7 +278,9 @@ func (p *Part) join(ctx context.Context, topic string, joining *semaphore.Weight
 		return err
 	}
 	all := slices.Concat(posted...)
-	slices.SortFunc(all, func(a, b invitation) int { return a.Node - b.Node }) // which spreads the work over the strands
+	// This keeps a device's joins together, and spreads the work over the strands, even if one has thousands of members.
+	const membersInTurn = 64
+	slices.SortFunc(all, func(a, b invitation) int { return cmp.Or(a.Member/membersInTurn-b.Member/membersInTurn, a.Node-b.Node) })
 	return Each(ctx, all, func(ctx context.Context, i invitation) error {
 		s := &Seat{Node: p.Node(p.ID.Role, i.Node), Index: i.Strand, Member: i.Member, Rank: i.Rank}
 		p.addSeats(s)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/secretfile"
+	"github.com/strandline/strandline/internal/lab/load"
 )
 
 // Forming a large network takes far longer than measuring it, so Layout.Data keeps one for many runs.
@@ -104,6 +105,16 @@ func (p *Part) findSeats(ctx context.Context) error {
 		return err
 	}
 	return Each(ctx, p.Seats, func(_ context.Context, s *Seat) error { return s.find() })
+}
+
+// emptyLedgers has the founders undo the last run's payments, which would otherwise pile up on every replica.
+func (p *Part) emptyLedgers(ctx context.Context) error {
+	return Each(ctx, p.Seats, func(ctx context.Context, s *Seat) error {
+		if !s.founder() {
+			return nil
+		}
+		return p.persist(ctx, "empty the ledger of "+strandName(s.Index), func(ctx context.Context) error { return load.EmptyLedger(ctx, s.DB()) })
+	})
 }
 
 // lightRecords holds the records of a part's light devices, by device and key.

@@ -63,6 +63,12 @@ type Layout struct {
 	DeviceBytes int64
 	// ServerMB, if set, is the memory that each storage part believes it has.
 	ServerMB uint
+	// RelayCores and ServerCores are the cores that each relay and storage part gets from Part.TakeCores. Zero leaves it all.
+	RelayCores, ServerCores int
+	// DeviceThreads, if set, is how many cores a part of devices can use at once, on one machine.
+	DeviceThreads int
+	// DeviceGarbage, if set, is the percentage by which their heaps may outgrow what is alive, once the strands are formed.
+	DeviceGarbage int
 	// Profiles is a folder in which the first part of each role saves profiles as it goes, and the conductor each stage's waits.
 	Profiles string
 }
@@ -80,7 +86,7 @@ func (l *Layout) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&l.StorageMachines, "storage-machines", nil, "machines for the storage servers")
 	flags.StringSliceVar(&l.DeviceMachines, "device-machines", nil, "machines for the devices")
 	flags.StringVar(&l.Self, "self", "", "which of those machines this is")
-	flags.StringVar(&l.Profiles, "cpu-profiles", "", "a folder for CPU, heap and goroutine profiles of one process of each role")
+	flags.StringVar(&l.Profiles, "cpu-profiles", "", "a folder for CPU, heap, lock and goroutine profiles of one process of each role")
 	flags.IntVar(&l.Port, "port", 7400, "the first of the ports used on the relay machines")
 }
 

@@ -16,8 +16,11 @@ const levelPatience = 4 * time.Minute
 
 // Levelling is how the crowd was served that woke at once to bring every replica up to date.
 type Levelling struct {
-	Reads   int     `json:"reads"`
+	Reads int `json:"reads"`
+	// Seconds is the time of the slowest process. Half of those with devices had done after HalfS, and 90% after NinetyS.
 	Seconds float64 `json:"seconds"`
+	HalfS   float64 `json:"half_s"`
+	NinetyS float64 `json:"ninety_s"`
 	// FailedTries counts every error, and FailedReads the reads that failed all their tries. Each of those is a violation.
 	FailedTries int `json:"failed_tries"`
 	FailedReads int `json:"failed_reads"`
@@ -98,6 +101,11 @@ func (c *Conductor) awaitLevel(ctx context.Context) error {
 		l.Reads, l.FailedTries, l.Seconds = l.Reads+r.Reads, l.FailedTries+r.FailedTries, max(l.Seconds, load.Ratio(r.Seconds, 1))
 		c.verdict.Add(r.Verdict)
 	}
+	var times load.Durations
+	for _, r := range reports[len(c.Layout.Parts(Storage)):] {
+		times = append(times, time.Duration(r.Seconds*float64(time.Second)))
+	}
+	l.HalfS, l.NinetyS = load.Ratio(times.Ms(0.5), 1000), load.Ratio(times.Ms(0.9), 1000)
 	l.FailedReads = c.verdict.Violations
 	log.Printf("every replica is level: %+v", *l)
 	return nil

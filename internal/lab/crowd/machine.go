@@ -59,6 +59,7 @@ func startMachine(ctx context.Context, c Crowd, board endpoint) (m *machine, err
 			}
 		}
 	}
+	m.running.Go(func() { _ = m.postCores(ctx) }) // this fails only if the run has
 	return m, nil
 }
 
@@ -119,6 +120,8 @@ func (m *machine) start(ctx context.Context, t ticket) error {
 	cmd.Env = append(os.Environ(), ticketVariable+"="+string(encoded))
 	if m.Layout.Spread() && t.ID.Role != Relay {
 		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", m.shareOfCores()))
+	} else if m.Layout.DeviceThreads > 0 && t.ID.Role == Device {
+		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", m.Layout.DeviceThreads))
 	}
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = output, output, rig.Tethered()
 	if err := cmd.Start(); err != nil {

@@ -8,7 +8,6 @@ import (
 	"log"
 	"log/slog"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -43,9 +42,9 @@ type Part struct {
 	// Metrics are a relay's.
 	Metrics *prometheus.Registry
 
-	// watched and tally go into the bulletins.
-	watched atomic.Pointer[prometheus.Registry]
-	tally   tally
+	// watched and tally go into the bulletins, and counters into the accounts.
+	watched, counters atomic.Pointer[prometheus.Registry]
+	tally             tally
 	// scripted says that the strands are formed, and the script has begun.
 	scripted atomic.Bool
 
@@ -53,8 +52,11 @@ type Part struct {
 	records map[int][]load.Record // by strand
 	samples []sample
 	wakings []Waking
-	// stages carries the name of each stage as it begins, if this part saves profiles.
-	stages chan string
+	// paying holds the intended start of each payment that has yet to end.
+	paying map[*time.Time]bool
+
+	cuts       chan cut
+	collecting collecting
 }
 
 // Note keeps a payment's record for the conductor and the audit. Every payment that was offered must have one.
@@ -88,8 +90,12 @@ func (p *Part) Stream(n int) int { return (p.ID.Index+1)<<8 | n }
 
 // Each calls do for every item, several at a time, until one fails.
 func Each[T any](ctx context.Context, items []T, do func(context.Context, T) error) error {
+	return eachOf(ctx, items, atOnce, do)
+}
+
+func eachOf[T any](ctx context.Context, items []T, limit int, do func(context.Context, T) error) error {
 	group, working := errgroup.WithContext(ctx)
-	group.SetLimit(atOnce)
+	group.SetLimit(limit)
 	for _, item := range items {
 		if working.Err() == nil {
 			group.Go(func() error { return do(working, item) })
@@ -111,7 +117,7 @@ func runPart(ctx context.Context, c Crowd, encoded string, scriptOf func(Role) f
 	}
 	ctx, cancel := c.board.untilFailure(ctx)
 	defer cancel()
-	p := &Part{Crowd: c, ID: t.ID, records: map[int][]load.Record{}}
+	p := &Part{Crowd: c, ID: t.ID, records: map[int][]load.Record{}, paying: map[*time.Time]bool{}, cuts: make(chan cut)}
 	script := scriptOf(t.ID.Role)
 	if script == nil {
 		script = func(context.Context, *Part) error { return nil }
@@ -136,10 +142,7 @@ func (p *Part) play(ctx context.Context, t ticket, script func(context.Context, 
 	}
 	p.startMeter(ctx)
 	go p.postBulletins(ctx)
-	if p.Layout.Profiles != "" && p.ID.Index == 0 {
-		p.stages = make(chan string)
-		go p.profile(ctx)
-	}
+	go p.profile(ctx)
 	if p.ID.Role == Relay {
 		return p.playRelay(ctx, t.Listen, script)
 	}
@@ -153,6 +156,7 @@ func logger() *slog.Logger {
 func (p *Part) playRelay(ctx context.Context, listen string, script func(context.Context, *Part) error) error {
 	p.Metrics = prometheus.NewRegistry()
 	p.watched.Store(p.Metrics)
+	p.counters.Store(p.Metrics)
 	config := relay.Config{Dir: p.Env.Dir, Listen: listen, Logger: logger(), Metrics: p.Metrics}
 	server, err := relay.Start(config)
 	if err != nil {
@@ -170,32 +174,6 @@ func (p *Part) playRelay(ctx context.Context, listen string, script func(context
 		}
 	}
 	return script(ctx, p)
-}
-
-// TakeCores confines a relay or server to so many of its machine's cores, which no other there has if there are enough.
-// Relays take those that serve the fewest devices' interrupts, or they would have only part of each. Zero leaves it all cores.
-func (p *Part) TakeCores(count int) error {
-	if count == 0 {
-		return nil
-	}
-	cores, err := rig.Cores()
-	if err != nil {
-		return err
-	}
-	interrupts := rig.Interrupts()
-	slices.SortStableFunc(cores, func(a, b int) int { return cmp.Compare(interrupts[a]/1e4, interrupts[b]/1e4) })
-	if p.ID.Role == Storage {
-		if runtime.GOMAXPROCS(min(count, len(cores))); slices.ContainsFunc(p.Layout.Parts(Relay), p.Layout.runsHere) {
-			slices.Reverse(cores)
-		}
-	}
-	neighbours := slices.DeleteFunc(p.Layout.Parts(p.ID.Role), func(id PartID) bool { return !p.Layout.runsHere(id) })
-	own := make([]int, count)
-	for i := range own {
-		own[i] = cores[(slices.Index(neighbours, p.ID)*count+i)%len(cores)]
-	}
-	rig.TakePrecedence()
-	return rig.Confine(os.Getpid(), own...)
 }
 
 // IsHome reports whether a relay is the first that a device tries.
@@ -223,6 +201,7 @@ func (p *Part) restartCapped(ctx context.Context, server *relay.Server, config r
 	}
 	p.Metrics = prometheus.NewRegistry()
 	p.watched.Store(p.Metrics)
+	p.counters.Store(p.Metrics)
 	config.Listen, config.Bandwidth, config.Metrics = address.HostPort, int64(float64(p.Layout.Cap)/8*payloadShare), p.Metrics
 	_, err = relay.Start(config)
 	return err
@@ -241,12 +220,23 @@ func (p *Part) playNodes(ctx context.Context, script func(context.Context, *Part
 	if p.Ready, err = p.Meet(ctx, "ready"); err != nil {
 		return err
 	}
-	p.beginStage(ctx, "script")
+	p.cutProfile(ctx, cut{next: "script"})
 	p.scripted.Store(true)
 	if err := script(ctx, p); err != nil {
 		return err
 	}
 	return p.finish(ctx)
+}
+
+// tuneCollector follows forming. A real host never has a year's joins in minutes, and a small one would spend most of those collecting.
+func (p *Part) tuneCollector() {
+	switch {
+	case p.ID.Role == Storage && p.Layout.ServerMB > 0:
+		collector.TuneForNode()
+		debug.FreeOSMemory()
+	case p.ID.Role == Device && p.Layout.DeviceGarbage > 0:
+		debug.SetGCPercent(p.Layout.DeviceGarbage)
+	}
 }
 
 func (p *Part) openNodes(ctx context.Context) error {
@@ -255,8 +245,9 @@ func (p *Part) openNodes(ctx context.Context) error {
 		config, count = strandline.Config{RelayedOnly: !p.Layout.DirectStorage, Relays: p.Relays}, p.Plan.Servers
 		if p.Layout.ServerMB > 0 {
 			debug.SetMemoryLimit(int64(p.Layout.ServerMB) * 1e6)
+		} else {
+			collector.TuneForNode() // as the command does
 		}
-		collector.TuneForNode() // as the command does
 	} else if p.Layout.Spread() {
 		debug.SetGCPercent(200) // each collection holds up hundreds of devices, where a real one's would hold up itself
 	}
@@ -268,13 +259,15 @@ func (p *Part) openNodes(ctx context.Context) error {
 			}
 		}
 	}
-	metrics := prometheus.NewRegistry()
+	metrics, counters := prometheus.NewRegistry(), prometheus.NewRegistry()
 	p.watched.Store(metrics)
+	p.counters.Store(counters)
 	lasting := slices.DeleteFunc(slices.Clone(p.Nodes), func(n *Node) bool { return n.Kind != Suspending })
 	return Each(ctx, lasting, func(_ context.Context, n *Node) (err error) {
 		c := config
 		if p.ID.Role == Storage { // nearly all that devices say passes through these
-			c.Metrics = prometheus.WrapRegistererWith(prometheus.Labels{rig.NodeLabel: fmt.Sprint(n.Number)}, metrics)
+			label := prometheus.Labels{rig.NodeLabel: fmt.Sprint(n.Number)}
+			c.Metrics = sifter{prometheus.WrapRegistererWith(label, metrics), prometheus.WrapRegistererWith(label, counters)}
 		}
 		if c.Relays, err = p.weighed(c.Relays, n.Number); err != nil {
 			return err

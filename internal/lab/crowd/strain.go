@@ -50,9 +50,9 @@ func strainOver(samples []sample) (s Strain) {
 	return s
 }
 
-// awaitSample returns when the next sample is due, with the latest timer and the slowest sync until then.
+// awaitSample returns when the next sample is due, with the latest timer, the slowest sync and the time of collections until then.
 // Only one part of each role on a machine watches the disk, since that is work for it.
-func (p *Part) awaitSample(ctx context.Context) (late, sync time.Duration) {
+func (p *Part) awaitSample(ctx context.Context) (late, sync, collecting time.Duration) {
 	stop := func() (time.Duration, error) { return 0, nil }
 	if p.isFirstHere() {
 		stop = rig.WatchDisk(p.Env.Dir)
@@ -60,11 +60,13 @@ func (p *Part) awaitSample(ctx context.Context) (late, sync time.Duration) {
 	for range ticksPerSample {
 		due := time.Now().Add(tick)
 		load.SleepUntil(ctx, due)
-		late = max(late, time.Since(due))
+		if late = max(late, time.Since(due)); p.collecting.lately() {
+			collecting += tick + time.Since(due)
+		}
 	}
 	sync, err := stop()
 	if err != nil {
 		log.Print("watch the disk: ", err)
 	}
-	return late, sync
+	return late, sync, collecting
 }

@@ -1,11 +1,13 @@
 package crowd
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/lab/load"
 )
 
@@ -25,6 +27,9 @@ type Traffic struct {
 	Rate func(*Seat) float64
 	// Linger is how long a device that woke to pay stays online afterwards.
 	Linger time.Duration
+	// Until, if set, ends the arrivals before the window does. Skip, if set, leaves out those at some moments.
+	Until context.Context
+	Skip  func(time.Time) bool
 	// Pay makes each payment. The default is Part.Pay.
 	Pay func(ctx context.Context, s *Seat, payment load.Payment, start time.Time, linger time.Duration) load.Record
 }
@@ -42,10 +47,13 @@ func (p *Part) Offer(ctx context.Context, random *rand.Rand, t Traffic) {
 	if t.Pay == nil {
 		t.Pay = p.Pay
 	}
-	load.OpenLoop(ctx, random, t.Window, total, func(start time.Time) func() {
+	load.OpenLoop(cmp.Or(t.Until, ctx), random, t.Window, total, func(start time.Time) func() {
 		i, _ := slices.BinarySearch(totals, (1-random.Float64())*total)
 		s := p.Seats[i]
 		payment := p.Draw(random, s)
+		if t.Skip != nil && t.Skip(start) {
+			return func() {}
+		}
 		return func() { t.Pay(ctx, s, payment, start, t.Linger) }
 	})
 }
@@ -62,19 +70,23 @@ func (p *Part) Teller(s *Seat) load.Teller {
 
 // Pay makes and notes one payment, waking the device if need be.
 func (p *Part) Pay(ctx context.Context, s *Seat, payment load.Payment, start time.Time, linger time.Duration) load.Record {
-	return p.awake(s, linger, func() load.Record { return p.Teller(s).Pay(ctx, s.DB(), payment, start) })
+	return p.awake(s, start, linger, func() load.Record { return p.Teller(s).Pay(ctx, s.DB(), payment, start) })
 }
 
 // PayImpatiently is Pay for a payer who tries again.
 func (p *Part) PayImpatiently(ctx context.Context, s *Seat, payment load.Payment, start time.Time, linger time.Duration) load.Record {
-	return p.awake(s, linger, func() load.Record {
+	return p.awake(s, start, linger, func() load.Record {
 		return p.Teller(s).PayImpatiently(ctx, payment.Client(s.DB()), payment, start)
 	})
 }
 
-func (p *Part) awake(s *Seat, linger time.Duration, pay func() load.Record) load.Record {
+func (p *Part) awake(s *Seat, start time.Time, linger time.Duration, pay func() load.Record) load.Record {
+	task.Locked(&p.mu, func() { p.paying[&start] = true })
+	defer task.Locked(&p.mu, func() { delete(p.paying, &start) })
 	release, woke := s.Node.Hold()
+	waking := time.Since(start)
 	r := pay()
+	r.Device, r.Waking = s.Node.Number, waking
 	time.AfterFunc(linger, release)
 	if woke {
 		r.Class = Woken

@@ -133,3 +133,26 @@ func integers(values []any) ([]int64, bool) {
 	}
 	return numbers, true
 }
+
+// EmptyLedger removes every payment, and sets the balances back. If it breaks off, they are wrong until it is called again.
+func EmptyLedger(ctx context.Context, db DB) error {
+	const rowsAtOnce = 5000
+	for {
+		rows, err := db.Query(ctx, Statement{SQL: "SELECT count(*) FROM (SELECT 1 FROM ledger LIMIT ?)", Args: []any{int64(rowsAtOnce + 1)}})
+		if err != nil {
+			return err
+		}
+		left, err := Scalar(rows)
+		switch {
+		case err != nil || left == 0:
+			return err
+		case left <= rowsAtOnce:
+			return db.Batch(ctx, []Statement{{SQL: "DELETE FROM ledger"}, {SQL: "UPDATE account SET balance = 0"}})
+		}
+		// The last row stays, even if this is repeated, and so shows that the balances have yet to be set back.
+		const some = "DELETE FROM ledger WHERE rowid IN (SELECT rowid FROM ledger ORDER BY rowid LIMIT ?) AND rowid < (SELECT max(rowid) FROM ledger)"
+		if err := db.Batch(ctx, []Statement{{SQL: some, Args: []any{int64(rowsAtOnce)}}}); err != nil {
+			return err
+		}
+	}
+}

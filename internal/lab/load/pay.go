@@ -64,6 +64,9 @@ type Record struct {
 	ShedAfter time.Duration
 	// Class lets a scenario report some payments apart from others.
 	Class uint8
+	// In a crowd, Device is the payer's number, and Waking runs from Start until that was ready to send.
+	Device int           `json:",omitempty"`
+	Waking time.Duration `json:",omitempty"`
 	// Shape says what Saw holds: the payer's balance for Payer and Both, and the row id for RowID.
 	Shape Shape
 	Saw   int64

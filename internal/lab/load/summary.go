@@ -26,6 +26,7 @@ type Summary struct {
 	RepeatsPerPayment float64 `json:"repeats_per_payment,omitempty"`
 	// A miss counts as having waited at least Patience.
 	P50Ms           float64              `json:"p50_ms"`
+	P90Ms           float64              `json:"p90_ms"`
 	P99Ms           float64              `json:"p99_ms"`
 	MaxMs           float64              `json:"max_ms"`
 	AbortsPerCommit float64              `json:"aborts_per_commit"`
@@ -67,7 +68,7 @@ func Summarize(records []Record, w Window) Summary {
 	s.CommitsPerS = Ratio(float64(ended[Committed]), w.Seconds())
 	s.GoodputShare, s.GoodputPerS = Ratio(good, s.Offered), Ratio(float64(good), w.Seconds())
 	s.ShedShare, s.RepeatsPerPayment = Ratio(shed, s.Offered-good), Ratio(repeats, s.Offered)
-	s.P50Ms, s.P99Ms, s.MaxMs = waits.Ms(0.5), waits.Ms(0.99), waits.Ms(1)
+	s.P50Ms, s.P90Ms, s.P99Ms, s.MaxMs = waits.Ms(0.5), waits.Ms(0.9), waits.Ms(0.99), waits.Ms(1)
 	s.AbortsPerCommit = Ratio(aborts, max(offered[Committed], 1))
 	return s
 }

@@ -93,6 +93,7 @@ func (s Scenario) Run(ctx context.Context, env rig.Env) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	layout.RelayCores = 1
 	return crowd.Run(ctx, env, layout, plan, crowd.Script[Result]{Conduct: s.conduct, Device: s.playDevices, Storage: watchStorage, Relay: watchRelay})
 }
 

@@ -123,7 +123,7 @@ func watchRelay(ctx context.Context, p *crowd.Part) error {
 	if err != nil {
 		return err
 	}
-	if err := p.TakeCores(1); err != nil {
+	if _, err := p.TakeCores(ctx); err != nil {
 		return err
 	}
 	return reportVitals(ctx, p, start)

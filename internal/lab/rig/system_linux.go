@@ -130,6 +130,32 @@ func ReadMachineTime() MachineTime {
 	return MachineTime{All: busy + idle + disk + stolen, Busy: busy, Stolen: stolen}
 }
 
+// MachineMemory is how many bytes of the machine's memory could not be given to a new program. Files in memory count.
+func MachineMemory() int64 {
+	var total, free, available int64
+	text, _ := os.ReadFile("/proc/meminfo")
+	_, _ = fmt.Sscanf(string(text), "MemTotal: %d kB\nMemFree: %d kB\nMemAvailable: %d kB", &total, &free, &available)
+	return (total - available) << 10
+}
+
+// AwaitedCore is how long this process's living threads have been ready to run, and had no core.
+func AwaitedCore() (total time.Duration) {
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		var ran, waited int64
+		text, _ := os.ReadFile("/proc/self/task/" + thread.Name() + "/schedstat")
+		_, _ = fmt.Sscan(string(text), &ran, &waited)
+		total += time.Duration(waited)
+	}
+	return total
+}
+
+// IsInMemory reports whether a folder's files have no disk.
+func IsInMemory(dir string) bool {
+	var info unix.Statfs_t
+	return unix.Statfs(dir, &info) == nil && info.Type == unix.TMPFS_MAGIC
+}
+
 // MemoryFolder returns a folder whose files are kept in memory, or nothing if it lacks room for so many bytes.
 func MemoryFolder(bytes int64) string {
 	const folder = "/dev/shm"
@@ -159,6 +185,16 @@ func UDPOverflows() (dropped int64) {
 		_, _ = fmt.Sscanf(line, "Udp: %d %d %d %d %d", &others, &others, &others, &others, &dropped)
 	}
 	return dropped
+}
+
+// TCPAccepted counts the connections that this network's listeners have taken.
+func TCPAccepted() (accepted int64) {
+	text, _ := os.ReadFile("/proc/self/net/snmp")
+	for line := range strings.Lines(string(text)) {
+		var others int64
+		_, _ = fmt.Sscanf(line, "Tcp: %d %d %d %d %d %d", &others, &others, &others, &others, &others, &accepted)
+	}
+	return accepted
 }
 
 // Tethered makes a child that dies with this process, and that the terminal's Ctrl-C leaves to it.

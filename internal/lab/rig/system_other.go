@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"syscall"
+	"time"
 )
 
 // Pin confines nothing here, and returns the number of cores.
@@ -36,6 +37,15 @@ func LoadAverage() float64 { return 0 }
 // ReadMachineTime is zero here.
 func ReadMachineTime() MachineTime { return MachineTime{} }
 
+// MachineMemory is zero here.
+func MachineMemory() int64 { return 0 }
+
+// AwaitedCore is zero here.
+func AwaitedCore() time.Duration { return 0 }
+
+// IsInMemory is false here.
+func IsInMemory(string) bool { return false }
+
 // MemoryFolder knows of none.
 func MemoryFolder(int64) string { return "" }
 
@@ -44,6 +54,9 @@ func SentBytes(string) int64 { return 0 }
 
 // UDPOverflows is zero here.
 func UDPOverflows() int64 { return 0 }
+
+// TCPAccepted is zero here.
+func TCPAccepted() int64 { return 0 }
 
 // Tethered makes an ordinary child here.
 func Tethered() *syscall.SysProcAttr { return nil }
