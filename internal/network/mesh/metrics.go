@@ -15,6 +15,8 @@ type counts struct {
 	forwardedBytes             int64
 	dropped, refused           int64
 	handshakes, routes, stalls int64
+	// paths is as of the last sweep.
+	paths pathCounts
 }
 
 // Metric is one of the numbers that a Mesh keeps.
@@ -48,23 +50,36 @@ func (m *Mesh) metrics() []Metric {
 		counter("relay_dials_total", "Connections opened to relays.", func() int64 { return m.relays.Counts.Opened }),
 		counter("relay_failures_total", "Times that a relay was found to be down.", func() int64 { return m.relays.Counts.Failed }),
 		counter("stalls_total", "Times that a session went silent.", func() int64 { return m.counts.stalls }),
-		gauge("relayed_sessions", "Peers reached through relays.", m.countPaths(link.Relayed)),
-		gauge("direct_sessions", "Peers reached directly.", m.countPaths(link.Direct)),
+		gauge("relayed_sessions", "Peers reached through relays. With hundreds of peers, this may be a minute old.", func() int64 { return m.countPaths().relayed }),
+		gauge("direct_sessions", "Peers reached directly. With hundreds of peers, this may be a minute old.", func() int64 { return m.countPaths().direct }),
 		gauge("reservations", "Relays at which this device is reachable.", m.countReservations),
 	}
 }
 
-func (m *Mesh) countPaths(kind string) func() int64 {
-	return func() (n int64) {
-		now := time.Now()
-		m.eachPeer(func(p *peer) {
-			// The route to a phone that has gone to sleep is kept, but leads nowhere.
-			if c := p.current; c != nil && (!p.isSleeper() || c.idle(now) <= timing.RouteIdle) && p.path(now).Kind == kind {
-				n++
-			}
-		})
-		return n
+// pathCounts counts the peers that are reached in each way.
+type pathCounts struct{ relayed, direct int64 }
+
+func (n *pathCounts) add(p *peer, now time.Time) {
+	// The route to a phone that has gone to sleep is kept, but leads nowhere.
+	if c := p.current; c == nil || p.isSleeper() && c.idle(now) > timing.RouteIdle {
+		return
 	}
+	switch p.path(now).Kind {
+	case link.Relayed:
+		n.relayed++
+	case link.Direct:
+		n.direct++
+	}
+}
+
+// countPaths leaves a large table to the sweep, which visits every peer anyway. A walk for each scrape would hold payments up.
+func (m *Mesh) countPaths() (n pathCounts) {
+	if len(m.peers.byID) >= peersAtOnce {
+		return m.counts.paths
+	}
+	now := time.Now()
+	m.eachPeer(func(p *peer) { n.add(p, now) })
+	return n
 }
 
 func (m *Mesh) countReservations() (n int64) {

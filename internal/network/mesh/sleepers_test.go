@@ -75,6 +75,35 @@ func TestAWalkOverManyPeersLetsOthersHaveTheLock(t *testing.T) {
 	}
 }
 
+func TestAHostWithManyPeersCountsThemWhenItSweepsAndNotWhenItIsScraped(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		r := startRegion(t, 1, 0)
+		host := r.start("host", xHost, hubDelay).join(r.relays, true, "first", "second").awaitHomes(t, 1)
+		arrives := func(name string, number int) {
+			r.start(name, phoneHost(number), phoneDelay).join(r.relays, false, "host").reach(t, host.id, time.Second)
+			time.Sleep(time.Second)
+		}
+		expect := func(when string, want int64) {
+			if n := locked(host, host.countPaths); n.relayed+n.direct != want {
+				t.Errorf("%s it counted %+v", when, n)
+			}
+		}
+		sweep := func() bool { host.sweepPeers(time.Now()); return true }
+		arrives("first", 0)
+		expect("with few peers", 1)
+		locked(host, func() bool {
+			for i := range peersAtOnce {
+				host.peer(ids.Device{1, byte(i)}, time.Now())
+			}
+			return sweep()
+		})
+		arrives("second", 1)
+		expect("between sweeps", 1)
+		locked(host, sweep)
+		expect("after a sweep", 2)
+	})
+}
+
 func TestAFreshlyStartedPhoneCallsAllItsVotersThroughOneRelay(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		r := startRegion(t, 8, 0)

@@ -50,7 +50,7 @@ func (m *Mesh) sweep(now time.Time) {
 }
 
 func (m *Mesh) sweepPeers(now time.Time) {
-	t, members := &m.peers, 0
+	t, members, paths := &m.peers, 0, pathCounts{}
 	m.eachPeer(func(p *peer) {
 		known := p.known()
 		for _, c := range slices.Clone(p.circuits) {
@@ -58,13 +58,14 @@ func (m *Mesh) sweepPeers(now time.Time) {
 				c.close()
 			}
 		}
+		paths.add(p, now)
 		if m.charge(p); known && len(p.circuits) > 0 {
 			members++
 		} else if !known && len(p.circuits) == 0 && now.Sub(p.usedAt) > timing.BriefIdle {
 			m.forget(p)
 		}
 	})
-	t.members = members
+	t.members, m.counts.paths = members, paths
 	t.strangers = slices.DeleteFunc(t.strangers, func(p *peer) bool { return t.byID[p.id] != p || p.known() })
 	if m.hub != m.deservesHub() {
 		m.rehome()
