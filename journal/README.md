@@ -47,6 +47,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 
 - [One ledger of writes](ledger.md)
 - [One key, one outcome](one-key-one-outcome.md)
+- [The outbox's stages, and a position in place of a clock](outbox-states.md)
 - [Keys in 22 bytes](small-keys.md)
 - [One keyed request is one program, with one key and one row](one-request-one-program.md)
 - [Verdicts and order for writes that a disk has lost](tickets.md)

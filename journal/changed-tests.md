@@ -467,6 +467,14 @@ Models that had made none of these changes judged them, by reading unless a row 
 |---|---|
 | `TestTheLatestDismissedCommitsOutlastRestarts` dismisses 298 writes for 266, and demands 288 entries that count all 298. It demanded 256, with the rest dropped, which was the bug | not yet judged |
 | `TestAwaitingADismissedWriteSparesThoseThatARecoveryHasLost` deletes the dismissed write's trace. A write that is listed again now stays `maybe_undone` and asks nobody, so only one with no trace still sends the cancellation that the test is about. Its faults and assertions are the same | not yet judged |
+| Deleted with the reckoning that they tested: `TestNoWrongClockShortensAKeyedWritesWait`, `TestAWriteIsSentWithADateThatNoDelayChanges`, `TestAWriteThatWaitsInAPausedMachineGrowsOld`, and the expected failure `TestAWriteThatIsQueuedAfterARebootGrowsOldInAPausedMachine`. The outbox reads no uptime now. `TestAWritesPositionIsNeverRaised` demands what a level-4 leader goes by, and `TestNoClockOfTheDevicesMakesAWriteLookYounger` the date for an older one | not yet judged |
+| `TestAnEntryAnswersForItsKeyOnlyWhileTheStrandWould` becomes `TestAWriteIsMergedOnlyWithAnEntryThatHasNoVerdict`. Its case of a young committed entry now demands a new entry, by the new rule. The cases of former members stay, and one of an automatic key is new | not yet judged |
+| `TestAnExpiredKeyIsFreeThoughNothingHasSweptItAway` becomes `TestNothingRunsUnderASpentKeyUntilItIsForgotten`. It demanded that an expired key be free, which the new rule forbids. Its four ways, and six more, now demand `spent` with the first commit's position, and then a second payment once the key is forgotten | not yet judged |
+| `TestARepeatThatIsQueuedLateInItsKeysLifePaysOnce` demands `spent` with the first commit's position, where it demanded `committed`, and still one payment. It and `TestAPhoneThatHasOnlyWatchedForLongCanQueueOffline` run with and without a standing order to forget | not yet judged |
+| `TestAnEarlierReleasesRepeatPaysOnceThoughItsClockWasFast` is no longer expected to fail. It demands one payment, with and without the order, and its entry also loses its positions | not yet judged |
+| `TestAQueuedRepeatPaysOnceThoughTheClockWasFastOnlyOffline`, `TestAPhoneThatOnlyReadsMayQueueAKeyedWriteBetweenReboots` and `TestAPhoneThatOnlyWatchesMayQueueAKeyedWriteBetweenReboots` give the standing order, since without it no key would be dropped. Nothing else changes | not yet judged |
+| `TestEachShorterLifeOfKeysEndsWithItsOwnKeys` has its own copy of the reader, which only older leaders now have. Its cases are the same | not yet judged |
+| The browser's test of an upgrade runs from both b063cec2 and a54737ec, and adds a queued and a direct repeat | not yet judged |
 
 ### Choices, removals and outlines
 

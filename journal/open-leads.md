@@ -5,7 +5,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could lose data or answer wrongly
 
 Recovery, history and pools:
-- An only voter's vouched rollback doesn't bar the restore of a file with no mark. A queued write can expire while its device's recovery holds it back.
+- An only voter's vouched rollback doesn't bar the restore of a file with no mark.
 - In `database/sql`, after a statement's context ends, its transaction's later calls give `internal`.
 - Seen twice: a removed admin who had recovered, and then made a direct write on that history, didn't show `removed` within a minute of the old voter's return. With only a queued write it does.
 - By reading, an eviction never finishes beside a relay that is dead for good.
@@ -61,6 +61,4 @@ All are from reading, unless they say otherwise.
 
 All are from reading, unless they say otherwise.
 
-- A new write under an expired key, queued offline between two reboots, would get the old outcome.
-- After `choose`, a keyed write that the other history committed waits from its queueing, so with short keys it is rejected and not sent again. A doubt stays `rejected` after its repeat if the device's clock is ahead.
 - A device that was once restored may still report a false loss when it is invited back.
