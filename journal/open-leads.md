@@ -8,18 +8,19 @@ Recovery, history and pools:
 - An only voter's vouched rollback doesn't bar the restore of a file with no mark.
 - In `database/sql`, after a statement's context ends, its transaction's later calls give `internal`.
 - Seen twice: a removed admin who had recovered, and then made a direct write on that history, didn't show `removed` within a minute of the old voter's return. With only a queued write it does.
-- By reading, an eviction never finishes beside a relay that is dead for good.
-- A lone old host that returns after a guest's recovery keeps that guest.
+
 Seen once each, with no script:
 - Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.
 - Two devices that had been full for 13 minutes had equal replicas 20 s after they got room, but their feeds were far behind. In one process, after 25 s of a full disk, a phone's feed and a voter's each took under 1.5 s for 8,000 commits.
-- A voter that restarted 6 s after its pool had followed a successor reached no relay (at bdce1856).
-
-From reading:
-- A strand that can't be opened pins the node's log until it is evicted or forgotten.
 
 Not tried: strands near 8 GiB; operators' commands on failing or hung disks; a sleeper behind a full relay after a removal.
 A lagging voter, crossed with a second membership, was the richest ground.
+
+Followed up, and no loss:
+- A lone old host that returns after a guest's recovery keeps that guest. That showed again. One of three voters is no majority, so it may neither follow the recovery nor commit: its write got `no_quorum`, and its status named the recovery. It holds the room until a forced eviction, which worked.
+- A host whose restored disk brings back a barred guest doesn't leave it by itself while one of its relays is dead. By reading, that is the rule at work, since that relay may alone know that the bar was lifted. Nothing is deleted, and `guests evict`, or dropping the relay from `--relay`, ends it. Nothing tells the operator so.
+- A voter once reached no relay when it restarted 6 s after its pool had followed a successor. Devices now save a relay's successor, and `TestAVoterThatRestartsAsItsPoolFollowsASuccessorFindsIt` could not repeat it at 0, 1 or 6 s.
+- A strand that can't be opened doesn't pin the node's log while there is room: by reading, retiring a segment copies its entries to the archive. On a disk too full for that copy the log can't shrink until the strand is evicted or forgotten, which keeps commits that may exist nowhere else.
 
 ## Could stop a strand or a device
 

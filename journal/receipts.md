@@ -96,6 +96,8 @@ The first form let a timeout permit. With its relay down for one payment, or ove
 | A relay's disk hangs | After 2 s it refuses marks | Silence. A device files nothing else at a relay while its mark waits, so its other records would have lapsed |
 | A relay of the fifth release | It counts, though it saves a second late | Nothing tells it from a new one, and refusing it would stop commits during an upgrade |
 
+Two gaps are known, by reading. A snapshot that is taken between the sync of a change of relays and its applying lists only the old ones, which hold no later mark. And a clone whose first mark reaches only some relays can commit beside an original that reaches only the others.
+
 Fresh reads of a running only voter still ask no relay. They can be stale only beside a running clone, and asking would add a round trip to each.
 
 One wrong turn: the gate first called the sequencer under its lock. A refusal to the device itself is delivered at once, and its courier's next submission then deadlocked.
