@@ -4,7 +4,7 @@ Field tests of the fifth release, run by a model in closed namespaces, found the
 
 ## Hearing is not reaching
 
-With only outgoing UDP blocked, callers' resends kept arriving, and each put TCP off. A strand's only server was away for 77 to 84 s. Now only the answer to a ping shows that a way works, however late it is, and the same case takes 6 s, as a block in both directions does.
+With only outgoing UDP blocked, callers' resends kept arriving, and each put TCP off. A strand's only server was away for 77 to 84 s. Now only the answer to a ping shows that a way works, however late it is, and the same case takes 6 s, as a block in both directions does. A phone that was on a direct path takes 6 to 12 s for either, where it took 21 s for the one-way block. The fifth release had the same spread for a block of both.
 
 **Cost.** A relay so overloaded that it answers no ping for 5 s, while it still forwards, now draws TCP dials. Sending keepalives by the last answer too was passed over. It would add pings to every lightly used connection, and 32 packets or a missed acknowledgement already cause one.
 

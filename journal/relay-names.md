@@ -24,7 +24,7 @@ The device moves when the scout is answered, and says goodbye only if another ru
 
 The first version had a fault, which one run in 30 of the test of true moves showed. A dial to the old address ended after the move, and led the device back for good. A stream is now dropped if its address has left the list.
 
-**Cost.** Nothing while the name is right. While it is wrong, each look-up costs four pings and a few dials, and counts as a failed relay in the metrics. A true move costs one more hello, and two round trips more.
+**Cost.** Nothing while the name is right: in 90 idle seconds a storage device and a member sent 18 packets, of which 6 were DNS questions, before and after. While it is wrong, each look-up costs four pings and a few dials, and counts as a failed relay in the metrics. A true move costs one more hello, and two round trips more.
 
 **Left.** The address is kept in memory. A device that starts while the name is wrong has only the name, and its strand's other relays.
 
