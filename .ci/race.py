@@ -5,6 +5,8 @@
 
 Tests that share a process hold each other up past the product's own timeouts: a virtual clock takes the whole process
 down to one core, and large allocations stall every thread.
+
+To renew the order after a run: sort -rn bin/ci/race-times.txt | head -200 >.ci/longest-tests.txt
 """
 import os
 import subprocess
@@ -37,7 +39,8 @@ def build(folder):
         tests = sum(pool.map(tests_of, [os.path.relpath(Path(d).resolve(), ROOT) for d in dirs]), [])
     lines = (ROOT / ".ci/longest-tests.txt").read_text().splitlines()
     seconds = {test: float(took) for took, _, test in (line.partition(" ") for line in lines)}
-    tests.sort(key=lambda test: -seconds.get(test, 0))
+    # Of the rest, those of the whole product take several times as long as those of its parts.
+    tests.sort(key=lambda test: (-seconds.get(test, 0), test.startswith("internal/")))
     (folder / "list").write_text("".join(test + "\n" for test in tests))
     (folder / "taken").mkdir()
     print(f"{len(tests)} tests in {len(dirs)} packages")

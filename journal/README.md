@@ -215,6 +215,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Can the tests fail?](tests-that-can-fail.md)
 - [Changed tests, judged](changed-tests.md)
 - [Tests that failed now and then](flaky-tests.md)
+- [CI runs in lanes](ci-lanes.md)
 
 ## Reviews
 

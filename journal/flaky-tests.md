@@ -24,6 +24,14 @@ Steady losses must now last about 2 s. A leader that loses 4% was still left exa
 
 **A second cause is open.** In 1 run of another 404, a follower's pings to the leader went through the lossy relay, and took 104 ms against 60. That moved the lead with no comparison of losses, so the test can still fail.
 
+A later search, just after a54737ec, saw no failure in 573 runs. Nor did the lead move in 200 shorter ones, or in 521 more that were picked for having the leader's circuits, and not the followers' own, at the lossy relay. The near misses show the cause.
+
+- **It is a race.** A circuit leaves the relay 0.6 to 1.2 s after the loss begins. Until then most pings to the leader need a resend, and twelve slow rounds, which take 1.2 s at the least, move the lead. Of the 200 runs, 11 had five such rounds, three had six and one had seven.
+- **The worst run had eight.** Its circuit left the lossy relay, went back, and only left for good after 1.8 s. Why it went back was not traced.
+- **The follower knows better.** In that run its own leg to the relay was ailing during 11 of the last 13 pings, and no slow leader can cause that.
+
+So the rule to try is that a ping is not held against the leader in the first seconds that the sender's own leg ails. It was not built: there was no failing run to prove it on, and it needs `strandlab gray` at full size to show that no slow leader is left later.
+
 ## A pinned seed
 
 `TestFreshPaymentsInABusyStrandDoNotWaitForAFollowersFeed` had been given a seed after it failed. With random payments, its p99 passed the limit of 185 ms in 8 runs of 36.
