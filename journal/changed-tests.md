@@ -564,3 +564,10 @@ Models that had made none of these changes judged them, by reading unless a row 
 | `TestARejectedDoubtShowsAnotherDevicesRepeatButNoLaterUseOfItsKey` becomes `TestARejectedDoubtShowsItsRepeatFromAnyDeviceHoweverLate` | The same write under the same key is the doubt's repeat at any age. It also demands one payment | not yet judged |
 | `TestALostCommitIsSentAgainOnlyWhileARepeatSinceTheRecoveryWouldBeKnown` demands that the late write commits | A repeat would still be known. A third case forgets keys, and demands that it doesn't run. All count the payments | not yet judged |
 | `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue`, which is new, waits for the sweep after a forgetting | Seed 47 failed in one run of five, since [the model's clock leapt inside a batch](ledger.md#the-model). Its seeds, steps and checks are the same | not yet judged |
+
+### CI's lanes
+
+| Change | Why, and what replaces it | Verdict |
+|---|---|---|
+| The `long_faults` step runs three faults for every four cores, and not all at once. Its faults, seeds, rates and limits are the same | It has 8 cores, where it had 32. With all 13 on four cores, `evict` and `full-hosts` [failed](ci-lanes.md#what-went-wrong) | not yet judged |
+| The race step runs three tests for every four cores, where it ran one for two. Every step has 4 or 8 cores | [Steps run side by side](ci-lanes.md). No test's limits, timing, workload or seed changed | not yet judged |

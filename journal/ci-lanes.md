@@ -38,9 +38,10 @@ These are on four cores of a busy machine, one step at a time. Some had other wo
 | `browser` | 298 | 469 | With two builds of the wasm program |
 | `upgrade` | 199 | 439 | With the builds of three releases |
 | `long_faults` | 187 | 634 | Four at once |
+| `plants` | 90, 100, 15 | | The first three of 14. The first compiles the changed runtime, and the second plays 381 seeds |
 | `faults` | 155 | 374 | |
 | `known_issues` | 122 | 71 | |
-| `pulse` | 60 | 87 | |
+| `pulse` | 90 | 113 | |
 | `demo` | 20 | 19 | |
 
 The steps on the real clock passed on four cores, and mostly used under half of them. So they get four, but for the long faults.
@@ -58,14 +59,15 @@ The other steps were not timed here. With guesses for those, a cold run holds ab
 `strandlab sim --pulses` has no TCP, and phones that turn to TCP are one cause of collapse. The `pulse` step runs a thousandth of Payday in namespaces, with three relays of 1 Mbit/s, at 20 payments a second and then 120.
 The cap makes the overload, so it doesn't depend on the machine's speed. `strandlab overload` was the other choice, but its devices stay online, and it is an app that has just started which dials TCP.
 
-It demands a clean audit, that the pulse was an overload, and that payments are answered after it. That 99% are, from 5 s after the pulse, is expected to fail, and is only reported.
+It demands a clean audit, that the pulse was an overload, that any collapse had TCP in it, and that payments are answered again in the end. That 99% are in the 5 s after the pulse is expected to fail, and is only reported.
 
 | Pulse | Its goodput | Answered afterwards | Audit |
 |---|--:|--:|---|
 | Four times the load, judged from 10 s after | 34% | 97% | Clean |
-| **Six times, from 5 s after,** two runs | 14%, 12% | 78%, 83% | Clean |
+| Six times, from 5 s after, two runs | 14%, 12% | 78%, 83% | Clean |
+| **Six times, in the 5 s after.** Relays accepted 483 TCP connections in the pulse | 12% | 17% | Clean |
 
-The first all but recovered, so it would have shown little.
+The first all but recovered, so it would have shown little. The lab now pauses the load if a network is slow to recover, which would flatter a later phase. So the check moved to the seconds right after the pulse.
 
 ## With few cores
 
