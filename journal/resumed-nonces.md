@@ -17,7 +17,7 @@ Times are for sealing one packet of 100 and of 1,126 bytes, on a busy AMD EPYC. 
 | AES-SIV, from Tink 2.9 | 888; 3,197 ns | 1.2; 2.2 kB | The only ones that need no luck. But it is five to six times the work on both sides, and collections already cause a host's slow payments |
 | AES-GCM-SIV, from Tink | 1,902; 8,892 ns | 1.3; 2.4 kB | Slower still, and 12 bytes longer |
 | Noticing the resumption | | | Not built. A guest's clocks go on from the snapshot, and are put right only after it has sent. We found no way for a program to read the VM generation id before each packet |
-| A random salt of 7 bytes, after the tag | 222; 522 ns | None | Built, and replaced by the next commit. Every packet grows |
+| A random salt of 7 bytes, after the tag | 222; 522 ns | None | Built in 1400cba8, and replaced by the next commit. Every packet grows |
 | **A salt of 4 bytes, in place of the tag's end** | The same work | None | Chosen. No packet changes its size |
 
 Random numbers use the generation id for us, where the hypervisor gives one: Linux reseeds on it. Where there is none, the twins draw the same numbers for a while, so the clock's nanoseconds are mixed in. They then collide only if both seal that number at the same reading of the clock.
