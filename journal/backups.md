@@ -57,3 +57,21 @@ Only the last was built. The second was weighed on paper.
 
 Every replica has these same pages, so no rule here keeps a secret from a member who reads its own disk. Admins and storage devices may, since theirs are the copies that `recover` takes unasked.
 Signing the file was dropped. A new device could check the signer only against the file's own roster.
+
+## Measured
+
+One voter and a relay on loopback, on four shared cores, with one client committing throughout. Each is a single run.
+
+| Strand | `backup` | `export` | `dd` of the file, synced | Commits during the backup | `recover --from` on a new device |
+|--:|--:|--:|--:|--:|--:|
+| 1 MB | 0.03 s | 0.03 s | 0.01 s | 3 | 13.1 s |
+| 203 MB | 0.46 s | 0.59 s | 0.17 s | 19 | 15.2 s, which fetched a newer replica from another admin |
+| 508 MB | 1.10 s | 1.41 s | 0.35 s | 49 | 15.5 s |
+
+With 508 MB, the backup raised the node's peak memory from 74 to 76 MB, and the command line took 30 MB. The recovering node peaked at 72 MB. Nothing near the limit of 8 GiB was tried.
+
+So the file costs about 5 s a gigabyte to adopt, and the rest is waiting for the dead. That is 4 s to find no majority, and 3 s for each round of questions.
+
+**What the lab found.** With members asleep, a recovery waits 22 s for them. The last round of questions about removals first came after the last look, and took the whole past 30 s, which is the lab's limit for one request. The two now go together, and it took 29 s, as an ordinary recovery does. That is too near the limit to stay steady, so the fault then named its stopped members as lost.
+
+The fault's first form also loaded the surviving nodes a second time, which lost the handle that stops the first load. Payments then went on through the audit, and two seeds of three reported commits that the ledger lacked. Each such payment had begun after "the load has stopped". It now loads only the new device.

@@ -533,7 +533,7 @@ Models that had made none of these changes judged them, by reading unless a row 
 | `TestLostCommitsAreNotRestoredWithoutTheirKeys` | The same name. It demands the refusal of any such export, whole, dumped or edited | Not yet judged |
 | `TestAnExportOfAnotherHistorySaysNothingOfWhatItHolds`, `TestARestoreOfAnotherHistorysFileDoesNotKeepThisOnesLastMigration` | The same names. Each demands the refusal, and then its old result under the waiver | Not yet judged |
 | `TestAQueuedWriteAfterALeapIsNotPaidTwiceByARestoreOnTheChosenRecovery` | The same name and sum. It demands the refusal | Not yet judged |
-| `TestAQueuedWriteCountsOnceInAnyOrderOfTheWorstDay` | Its 12 seeds make the same draws, and accept only that refusal from a restore. 12 more recover from a backup, at once or after a recovery without it | Not yet judged |
+| `TestAQueuedWriteCountsOnceInAnyOrderOfTheWorstDay` | Its 12 seeds make the same draws, and accept only that refusal from a restore. In `TestAQueuedWriteCountsOnceOnTheWorstDayWithBackups`, 12 more recover from a backup, at once or after a recovery without it | Not yet judged |
 | `TestAListOfKeysSaysFromWhereItIsWhole`, `TestAnExportThroughTheAPIHasItsKeys` | Deleted with the lists | Not yet judged |
 | `TestAnExportOverHTTPListsEachRunsWritesAndItsKeys` | `TestAnExportOverHTTPBearsItsMark` | Not yet judged |
 

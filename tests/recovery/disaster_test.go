@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/device/node"
@@ -349,6 +352,41 @@ func TestABadBackupChangesNothing(t *testing.T) {
 			c.Errorf("the status was %+v, and is %+v", before, after)
 		}
 		c.succeeds(os.WriteFile(c.export, good, 0o600))
+		must(c.recoverOn(c.laptop, confirming("founder")))
+		c.shows(c.admin, payments, "[[1]]")
+	})
+}
+
+func TestAnEmptiedAdminIsToldToGiveAnIDAndCanUseNamesWithABackup(t *testing.T) {
+	onIslands(t, func(w *islands) {
+		disk, emptied, phone := vfs.NewMem(), vfs.NewMem(), w.open(nil)
+		c := &club{islands: w, serverNode: w.openOn(disk, nil), export: filepath.Join(w.TempDir(), "nightly")}
+		c.server = must(c.serverNode.Create(w.Context(), "club", strandline.CreateOptions{}))
+		must(c.server.Exec(w.Context(), "CREATE TABLE payments(payer)"))
+		ben := w.admit(c.server, phone, "write", strandline.JoinOptions{As: "ben"})
+		c.backUp()
+		must(ben.Exec(w.Context(), pay))
+		w.shows(ben, payments, "[[1]]")
+		c.lose()
+		w.succeeds(errors.Join(emptied.MkdirAll("/data", 0o700), vfs.CopyAcrossFS(disk, "/data/device.key", emptied, "/data/device.key")))
+		admin := w.openOn(emptied, nil)
+		w.fails(errOf(ben.Exec(w.Context(), pay)), strandline.ErrNoQuorum, "") // which brings the admin its ticket
+		time.Sleep(time.Minute)
+		o := confirming()
+		o.Trust = []string{"ben"}
+		w.fails(errOf(must(admin.Strand("club")).RecoverWith(w.Context(), o.RecoverOptions)), strandline.ErrInvalid, "whole id")
+		must(c.recoverOn(admin, o))
+		w.shows(must(admin.Strand("club")), payments, "[[1]]")
+	})
+}
+
+func TestABackupReplacesADamagedCopy(t *testing.T) {
+	inClubWith(t, false, func(c *club) {
+		c.pays("eggs")
+		c.backUp()
+		c.succeeds(c.phone.Close())
+		c.lose()
+		must(node.Unwrap(c.laptop).Strand("club")).Repair()
 		must(c.recoverOn(c.laptop, confirming("founder")))
 		c.shows(c.admin, payments, "[[1]]")
 	})

@@ -33,12 +33,17 @@ type worstDay struct {
 	hasBackups       bool
 }
 
-func TestAQueuedWriteCountsOnceInAnyOrderOfTheWorstDay(t *testing.T) {
-	for seed := range uint64(24) {
+func TestAQueuedWriteCountsOnceInAnyOrderOfTheWorstDay(t *testing.T) { playWorstDays(t, 0, 12, false) }
+
+func TestAQueuedWriteCountsOnceOnTheWorstDayWithBackups(t *testing.T) { playWorstDays(t, 12, 24, true) }
+
+func playWorstDays(t *testing.T, first, end uint64, hasBackups bool) {
+	t.Helper()
+	for seed := first; seed < end; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			onIslands(t, func(w *islands) {
-				d := &worstDay{islands: w, dice: rand.New(rand.NewPCG(seed, 0)), hasBackups: seed >= 12, notes: map[string]string{}}
+				d := &worstDay{islands: w, dice: rand.New(rand.NewPCG(seed, 0)), hasBackups: hasBackups, notes: map[string]string{}}
 				d.found()
 				d.live(d.stores[0])
 				d.cutOff(d.admin.Node)

@@ -16,11 +16,7 @@ import (
 func (f *fault) recoverWithKey() error {
 	return f.aside(cast{voters: 3, devices: 2}, func(f *fault) error {
 		admin, member := f.admin(), f.lasting(devnet.Device)[1]
-		var key strandline.RecoveryKey
-		f.await(f.ctx, check.Converges, "a recovery key", func(ctx context.Context) (err error) {
-			key, err = admin.strand.NewRecoveryKey(ctx)
-			return err
-		})
+		key := f.newRecoveryKey(admin)
 		f.loadLightly(f.session) // which also shows every device the key
 		f.wait(time.Second/2, 2*time.Second)
 		if err := f.destroy(admin); err != nil {

@@ -112,6 +112,7 @@ var kinds = []kind{
 	{"ex-admin", sideLane, false, (*fault).recoverAsFormerAdmin},
 	{"recover-and-choose", sideLane, false, (*fault).recoverAndChoose},
 	{"recover-with-key", sideLane, false, (*fault).recoverWithKey},
+	{"recover-from-backup", sideLane, false, (*fault).recoverFromBackups},
 	{"only-voter-clone", sideLane, true, (*fault).cloneOnlyVoter},
 	{"full-hosts", sideLane, false, (*fault).fillHosts},
 	{"pool", sideLane, false, (*fault).churnPool},

@@ -149,11 +149,19 @@ func (s Survivor) draft(ctx context.Context) (_ *replica.Draft, parts bool, err 
 	return s.Replica.DraftOn(s.Backup, s.Backup.State), parts || s.Replica.State().Diverged, nil
 }
 
-// askRemovals adds what every device in reach knows of removals to what was heard before.
-func (s Survivor) askRemovals(ctx context.Context) {
-	if s.Backup == nil {
-		return
+// hear adds to what the devices have said before.
+func (b *Backup) hear(reports map[ids.Device]roster.Removals) {
+	if b != nil {
+		maps.Copy(b.reports, reports)
 	}
+}
+
+// askRemovals returns what every device in reach knows of removals, if there is a backup.
+func (s Survivor) askRemovals(ctx context.Context) map[ids.Device]roster.Removals {
+	if s.Backup == nil {
+		return nil
+	}
+	reports := map[ids.Device]roster.Removals{}
 	s.seek()
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
@@ -164,11 +172,12 @@ func (s Survivor) askRemovals(ctx context.Context) {
 			reply, err := s.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_Removals{Removals: true}, Warrant: s.warrant()})
 			var report roster.Removals
 			if err == nil && json.Unmarshal(reply.GetBody(), &report) == nil {
-				task.Locked(&mu, func() { s.Backup.reports[d] = report })
+				task.Locked(&mu, func() { reports[d] = report })
 			}
 		})
 	}
 	asking.Wait()
+	return reports
 }
 
 // dismisses reports whether the admin has said that a device is not to come back. Its copy and its word then count for nothing.

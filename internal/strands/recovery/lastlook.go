@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // A copy can take hours, in which another admin may recover the strand, or a device that the survey missed may return.
@@ -27,6 +28,7 @@ func (s Survivor) lookAgain(ctx context.Context, draft *replica.Draft, surveyed 
 	voters := s.voters()
 	devices := s.holders(voters)
 	answers := make([]progress, len(devices)+1)
+	var reports map[ids.Device]roster.Removals
 	var asking task.Group
 	for i, d := range devices {
 		asking.Go(func() { answers[i] = s.askProgress(ctx, d) })
@@ -36,7 +38,9 @@ func (s Survivor) lookAgain(ctx context.Context, draft *replica.Draft, surveyed 
 			answers[len(devices)] = shown
 		}
 	})
+	asking.Go(func() { reports = s.askRemovals(ctx) })
 	asking.Wait()
+	s.Backup.hear(reports)
 	s.refresh(ctx, answers)
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)

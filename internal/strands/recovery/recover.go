@@ -237,7 +237,6 @@ func (s Survivor) attempt(ctx context.Context, result *Result) (news []progress,
 	if news, err = s.lookAgain(ctx, draft, answers, shown, result); err != nil || len(news) > 0 {
 		return news, err
 	}
-	s.askRemovals(ctx)
 	if err := s.startHistory(ctx, draft, parts, result); err != nil {
 		return nil, err
 	}

@@ -106,7 +106,7 @@ func (s Survivor) holders(voters []ids.Device) []ids.Device {
 // survey lists the holders that have something to offer, the furthest first, and of equals the voters. A voter may hold
 // commits that nobody else does, so the survey fails if one stays silent, unless its relays or the admin say that it is gone.
 func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, error) {
-	s.askRemovals(ctx) // which bear on whose copy is trusted
+	s.Backup.hear(s.askRemovals(ctx)) // which bear on whose copy is trusted
 	devices := s.holders(voters)
 	answers := make([]progress, len(devices))
 	var asking, lingering task.Group
