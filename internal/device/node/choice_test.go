@@ -86,7 +86,10 @@ func (d *device) haltsAndReturnsTo(voter *device) {
 }
 
 // freeze leaves three old voters frozen at 1000, and a founder and a follower at 1.
-func (c *cluster) freeze() (founder, follower *device) {
+func (c *cluster) freeze() (founder, follower *device) { return c.freezeAfter(func() {}) }
+
+// freezeAfter does something to the old history before it hears of the recovery.
+func (c *cluster) freezeAfter(meanwhile func()) (founder, follower *device) {
 	founder, follower = c.join("admin"), c.join("write")
 	founder.awaitFresh(0)
 	c.isolate(founder, follower)
@@ -95,6 +98,7 @@ func (c *cluster) freeze() (founder, follower *device) {
 	follower.mustExec(increment)
 	follower.awaitFresh(1)
 	c.devices[0].mustExec("UPDATE t SET n = 1000")
+	meanwhile()
 	c.net.SetFate(healthy)
 	c.devices[1].isFrozen(1000)
 	return founder, follower

@@ -203,18 +203,23 @@ func TestPositionsDoNotLeapBesideAnOlderVoter(t *testing.T) {
 	})
 }
 
-// returnWithGap has the third voter come back by a copy, and vote with none of the history that it has missed.
-func (c *cluster) returnWithGap() (admin, returning *device, start uint64) {
-	admin, returning = c.join("admin"), c.devices[2]
-	start = admin.beginHistory()
-	returning.stop()
+// outrun stops the third voter, and has the others' logs move on beyond its own.
+func (c *cluster) outrun(writer, third *device) {
+	third.stop()
 	for range 40 {
-		admin.mustExec("UPDATE t SET pad = randomblob(500000)")
+		writer.mustExec("UPDATE t SET pad = randomblob(500000)")
 	}
 	time.Sleep(time.Hour)
 	for _, d := range c.devices[:2] {
 		d.node.Settle(c.Context())
 	}
+}
+
+// returnWithGap has the third voter come back by a copy, and vote with none of the history that it has missed.
+func (c *cluster) returnWithGap() (admin, returning *device, start uint64) {
+	admin, returning = c.join("admin"), c.devices[2]
+	start = admin.beginHistory()
+	c.outrun(admin, returning)
 	c.loseMending(nil)
 	returning.start()
 	c.awaitVoters(3, returning)

@@ -123,12 +123,16 @@ func (a *Arbiter) settle(ctx context.Context, by Chooser, fork *wire.Notice, cho
 	if h.ruling == undecided {
 		return errOldUnreached
 	}
+	var hint string
 	if h.ruling == frozen {
 		remove, err := a.reviewRemovals(ctx, by, fork, h, choice.GetKeepOld())
 		if err != nil {
 			return err
 		}
 		h = a.hear(ctx, fork, by.removing(a.Strand, choice, remove))
+		if len(remove) > 0 {
+			hint = ". If the strand keeps a history, the choice waits until a storage device that stays has all of it, or `strandline history NAME --keep off` has erased it"
+		}
 	}
 	refusal := h.first(func(r *wire.CloseReply) bool { return r.GetRefusal() != nil }).GetRefusal()
 	isOnOld := council.History(from) == choice.GetOld()
@@ -136,7 +140,7 @@ func (a *Arbiter) settle(ctx context.Context, by Chooser, fork *wire.Notice, cho
 	case refusal != nil:
 		return refusal.Err()
 	case h.ruling == undecided || h.ruling == frozen:
-		return failure.New(failure.UnknownOutcome, "the old history's storage has not said whether the choice has committed. It does no harm to repeat it")
+		return failure.New(failure.UnknownOutcome, "the old history's storage has not said whether the choice has committed. It does no harm to repeat it%s", hint)
 	case choice.GetKeepOld() != (h.ruling == rejected):
 		return errChosenOther
 	case !choice.GetKeepOld() && isOnOld:

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
-	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
@@ -26,25 +25,32 @@ var errStillFetching = failure.New(failure.Overloaded, "no storage device that w
 
 // Submit is [txn.Submitter.Submit], but refuses to take storage from the last devices that have some of the kept history.
 func (c *Contact) Submit(ctx context.Context, r txn.Request) (txn.Receipt, error) {
-	op := r.Op
-	if !roster.MayTakeStorage(op) {
+	return c.submitBy(ctx, r.Op, func(op []byte) (txn.Receipt, error) {
+		r.Op = op
 		return c.Submitter.Submit(ctx, r)
+	})
+}
+
+// submitBy is Submit for a caller with its own way to send an op.
+func (c *Contact) submitBy(ctx context.Context, op []byte, send func(op []byte) (txn.Receipt, error)) (txn.Receipt, error) {
+	if !roster.MayTakeStorage(op) {
+		return send(op)
 	}
 	known := c.KnownRoster()
 	mustCheck := known != nil && known.Changelog.Keep != 0
 	for tries := 1; ; tries++ {
-		var checked *roster.Roster
+		var checked roster.Handover
 		if mustCheck {
-			var err error
-			if checked, _, err = c.Remote.AskOutline(ctx, true); err != nil { // a replica may not show the last such change yet
-				return txn.Receipt{}, err
+			r, _, err := c.Remote.AskOutline(ctx, true) // a replica may not show the last such change yet
+			if err == nil && r.Changelog.Keep != 0 {
+				checked = r.StorageAfter(c.Device.Self, op)
+				err = c.checkHandover(ctx, checked)
 			}
-			if err := c.checkHandover(ctx, checked, op); err != nil {
+			if err != nil {
 				return txn.Receipt{}, err
 			}
 		}
-		r.Op = roster.IfStorageIs(checked, op)
-		receipt, err := c.Submitter.Submit(ctx, r)
+		receipt, err := send(roster.IfHandoverIs(checked, op))
 		if !errors.Is(err, failure.Conflict) || tries == maxChecks {
 			return receipt, err
 		}
@@ -55,15 +61,11 @@ func (c *Contact) Submit(ctx context.Context, r txn.Request) (txn.Receipt, error
 // maxChecks bounds how often a change is checked, when other changes of storage keep coming first.
 const maxChecks = 5
 
-func (c *Contact) checkHandover(ctx context.Context, r *roster.Roster, op []byte) error {
-	if r.Changelog.Keep == 0 {
+func (c *Contact) checkHandover(ctx context.Context, h roster.Handover) error {
+	if len(h.Leaving) == 0 || len(h.Staying) == 0 {
 		return nil
 	}
-	leaving, staying := r.StorageAfter(c.Device.Self, op)
-	if len(leaving) == 0 || len(staying) == 0 {
-		return nil
-	}
-	if !c.anyArchive(ctx, leaving, func(*changelogpb.Answer) bool { return true }) { // nothing can be had from the dead
+	if !c.anyArchive(ctx, h.Leaving, func(*changelogpb.Answer) bool { return true }) { // nothing can be had from the dead
 		return context.Cause(ctx)
 	}
 	standing, err := c.Courier.ReadIndex(ctx)
@@ -73,14 +75,14 @@ func (c *Contact) checkHandover(ctx context.Context, r *roster.Roster, op []byte
 	hasAll := func(a *changelogpb.Answer) bool { // an earlier release says neither
 		return !a.GetFetching() && (a.GetApplied() >= standing.GetIndex() || a.GetApplied() == 0)
 	}
-	if !c.anyArchive(ctx, staying, hasAll) {
+	if !c.anyArchive(ctx, h.Staying, hasAll) {
 		return errStillFetching
 	}
 	return nil
 }
 
 // anyArchive reports whether one of some devices soon gives an answer that will do. It asks again, since a follower is always a moment behind.
-func (c *Contact) anyArchive(ctx context.Context, devices []ids.Device, willDo func(*changelogpb.Answer) bool) bool {
+func (c *Contact) anyArchive(ctx context.Context, devices []roster.Device, willDo func(*changelogpb.Answer) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
 	query := wire.Marshal(&changelogpb.Query{Progress: true, Handover: true})
@@ -89,7 +91,7 @@ func (c *Contact) anyArchive(ctx context.Context, devices []ids.Device, willDo f
 	for _, d := range devices {
 		asking.Go(func() {
 			for tries := 1; ctx.Err() == nil; tries++ {
-				reply, err := c.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_Changelog{Changelog: query}, History: c.History()})
+				reply, err := c.Call(ctx, d.ID, link.Urgent, &wire.Call{Request: &wire.Call_Changelog{Changelog: query}, History: c.History()})
 				if answer := new(changelogpb.Answer); err == nil && wire.Unmarshal(reply.GetBody(), answer) == nil && willDo(answer) {
 					found.Store(true)
 					cancel()

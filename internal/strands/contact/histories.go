@@ -1,11 +1,14 @@
 package contact
 
 import (
+	"context"
+
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/strands/arbiter"
+	"github.com/strandline/strandline/internal/transactions/txn"
 )
 
 // NewArbiter adds the options that are alike on every device to State, CatchUp, Commit and Move.
@@ -15,6 +18,11 @@ func (c *Contact) NewArbiter(o arbiter.Options) *arbiter.Arbiter {
 	o.Strand, o.Voters, o.Membership, o.Remember = c.ID, c.Courier, c.Membership, c.Remember
 	o.Go, o.Call = c.Once, c.Call
 	o.Send = func(to ids.Device, e *wire.Envelope) { c.Send(to, link.Urgent, e) }
+	commit := o.Commit
+	o.Commit = func(ctx context.Context, op []byte) error { // a choice may take storage away
+		_, err := c.submitBy(ctx, op, func(op []byte) (txn.Receipt, error) { return txn.Receipt{}, commit(ctx, op) })
+		return err
+	}
 	return arbiter.New(o)
 }
 

@@ -31,7 +31,7 @@ func (s *steward) handToHosts(ctx context.Context) error {
 	if !state.Usable() || !s.mayHandToHosts(state) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, timing.Search)
+	ctx, cancel := context.WithTimeout(ctx, timing.Search+timing.Answer) // a founder that sleeps is asked for its history in vain
 	defer cancel()
 	var calls errgroup.Group
 	for _, host := range state.Roster.HostsToTakeOver() {
@@ -45,7 +45,7 @@ func (s *steward) handToHosts(ctx context.Context) error {
 	if err := calls.Wait(); err != nil {
 		return err
 	}
-	receipt, err := s.submitter.Submit(ctx, Request{Op: roster.HandToHosts(), Harmless: true})
+	receipt, err := s.histories.contact.Submit(ctx, Request{Op: roster.HandToHosts(), Harmless: true})
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,8 @@ func (c *RemoteClient) RenewOutline(ctx context.Context) error {
 	r, encoded, err := c.AskOutline(ctx, false)
 	if err != nil {
 		return err
+	} else if c.History() != history { // so either may have answered
+		return c.RenewOutline(ctx)
 	}
 	err = c.RememberWithin(ctx, func(m *wire.Membership) {
 		if m.Outline, m.OutlineHistory, m.Link = encoded, history, ""; slices.Equal(m.GetRelays(), relays) { // or the leader has named a later list meanwhile

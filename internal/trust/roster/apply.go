@@ -83,12 +83,14 @@ func (r *Roster) Apply(s programs.System, ctx Context, op []byte) (o Outcome, er
 	if o.Result, err = c.apply(m); err != nil {
 		return o, err
 	}
-	if err := r.confirmHandover(ctx.Actor, m); err != nil {
+	o.Touched, o.OnlyAdds = slices.Compact(c.touched), m.GetInvite() != nil || m.GetRedeem() != nil || m.GetNameDevice() != nil || m.GetSetAlias() != ""
+	if o.Roster, err = r.Refresh(s, o.Touched); err != nil {
+		return o, err
+	}
+	if err := r.confirmHandover(m, o.Roster); err != nil {
 		return Outcome{}, err
 	}
-	o.Touched, o.OnlyAdds = slices.Compact(c.touched), m.GetInvite() != nil || m.GetRedeem() != nil || m.GetNameDevice() != nil || m.GetSetAlias() != ""
-	o.Roster, err = r.Refresh(s, o.Touched)
-	return o, err
+	return o, nil
 }
 
 // write changes the rows of one member, device or invitation, whose id is the statement's first parameter.
@@ -104,6 +106,8 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 	}
 	if c.member, c.holds, err = c.Authority(c.Actor); err != nil {
 		return nil, err
+	} else if c.IsLeaving(c.Devices[c.Actor]) {
+		return nil, failure.New(failure.Forbidden, "this device is being removed from the strand")
 	}
 	switch op := m.Change.(type) {
 	case *rosterpb.Op_Invite:

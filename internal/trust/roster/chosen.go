@@ -16,10 +16,10 @@ import (
 
 // A choice that reopens a history may remove members and devices. A voter can't go in one commit, since its removal could
 // wait on its own vote. So the choice takes its storage and lists it as leaving, and the history takes nothing but changes
-// of seats and removals until another voter has finished the job. The leaver thus sees no write from after the choice.
+// of storage and removals until another voter has finished the job. The leaver thus sees no write from after the choice.
 
 var errLeaving = failure.New(failure.Overloaded, "the strand takes no writes until the storage devices that an admin has removed, in choosing this history, "+
-	"have lost their seats. That needs a majority of its other storage devices, so remove any that are dead")
+	"have lost their seats. That needs a majority of its other storage devices, so remove any that are dead. If all are, first grant storage to another device")
 
 // Leaving returns the ids of the members and devices that a choice has yet to finish removing. r may be nil.
 func (r *Roster) Leaving() []string {
@@ -103,7 +103,7 @@ func (c *change) removeByChoice(choice *wire.Choice) error {
 	}
 	leaving := slices.Clone(c.Leaving())
 	for _, t := range targets {
-		if err := c.release(t); err != nil {
+		if err := cmp.Or(c.release(t), c.cancelInvitations(t)); err != nil { // with a recovery key, a leaver could still close the history
 			return err
 		} else if slices.ContainsFunc(voters, t.has) {
 			leaving = append(leaving, t.id())
@@ -122,7 +122,7 @@ func (c *change) setLeaving(ids []string) error {
 	c.Closure = cmp.Or(proto.CloneOf(c.Closure), new(wire.Closure))
 	c.Closure.Leaving = slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
 		t, err := c.Find(id)
-		return err != nil || len(c.Active(t.has)) == 0
+		return err != nil || c.gone(t)
 	})
 	return c.saveSettings(c.db)
 }

@@ -95,12 +95,16 @@ func (r *Roster) ShutTo(op []byte) error {
 		return nil
 	}
 	m, _ := decode(op) // SQL decodes as no change
+	keep, setsKeep := m.GetChange().(*rosterpb.Op_KeepChangelogNs)
+	_, fetchesCopy := m.GetChange().(*rosterpb.Op_KeepCopy)
 	switch {
 	case m.GetClose() != nil || m.GetTakeSeat() != 0 || m.GetReplaceRelay() != nil:
 		return nil
+	case setsKeep && keep.KeepChangelogNs == 0 && r.Closed() == nil: // or a thief who withholds some of it could not be removed
+		return nil
 	case reason != nil:
 		return reason
-	case m.GetUnseat() != "" || m.GetRemove() != "": // a dead voter may be what the leavers wait for
+	case m.GetUnseat() != "" || m.GetRemove() != "" || m.GetGrant() != nil || fetchesCopy: // the leavers may wait for a dead voter to be replaced
 		return nil
 	}
 	return errLeaving

@@ -7,6 +7,19 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 )
 
+// foresee goes by an outline, as a device does.
+func (w *world) foresee(actor string, op []byte) Handover {
+	encoded, err := w.roster().Outline(device(actor), true)
+	w.ok(err)
+	r, err := FromOutline(encoded)
+	w.ok(err)
+	return r.StorageAfter(device(actor), op)
+}
+
+func (w *world) checked(actor string, op []byte) []byte {
+	return IfHandoverIs(w.foresee(actor, op), op)
+}
+
 func TestStorageIsTakenFromAStrandWithAHistoryOnlyAsItWasChecked(t *testing.T) {
 	w := newWorld(t)
 	for i, name := range []string{"ada", "ben", "cy"} {
@@ -16,10 +29,41 @@ func TestStorageIsTakenFromAStrandWithAHistoryOnlyAsItWasChecked(t *testing.T) {
 	unseat := func(name string) []byte { return Unseat(device(name).String()) }
 	w.ok(w.do("root", unseat("cy")))
 	w.ok(w.do("root", KeepChangelog(24*time.Hour)))
-	checked := w.roster()
+	early := w.checked("root", unseat("ben"))
 	w.is(w.do("root", unseat("ada")), failure.UpgradeRequired)
-	w.is(w.do("root", IfStorageIs(nil, unseat("ada"))), failure.Conflict)
-	w.ok(w.do("root", IfStorageIs(checked, unseat("ada"))))
-	w.is(w.do("root", IfStorageIs(checked, unseat("ben"))), failure.Conflict)
-	w.ok(w.do("root", IfStorageIs(w.roster(), unseat("ben"))))
+	w.is(w.do("root", IfHandoverIs(Handover{}, unseat("ada"))), failure.Conflict)
+	w.ok(w.do("root", w.checked("root", unseat("ada"))))
+	w.is(w.do("root", early), failure.Conflict)
+	w.ok(w.do("root", w.checked("root", unseat("ben"))))
+}
+
+func TestAStandInThatARemovalRelievesIsNotCountedOnForTheHistory(t *testing.T) {
+	w := newPooledWorld(t)
+	w.ok(w.do("root", Unseat("a")))
+	w.seat("root")
+	w.ok(w.do("root", KeepChangelog(24*time.Hour)))
+	if h := w.foresee("root", Unseat("b")); len(h.Staying) != 1 || h.Staying[0].ID != device("c") {
+		t.Errorf("%d devices are expected to stay", len(h.Staying))
+	}
+	w.ok(w.do("root", w.checked("root", Unseat("b"))))
+	w.holds("root", "admin")
+}
+
+func TestHostsTakeStorageOnlyAsItWasChecked(t *testing.T) {
+	w := newPooledWorld(t)
+	w.raiseLevel()
+	w.ok(w.do("root", Unseat("a")))
+	w.seat("root")
+	w.ok(w.do("root", KeepChangelog(24*time.Hour)))
+	for _, step := range []struct {
+		newcomer string
+		op       []byte
+	}{{"d", HandToHosts()}, {"e", Dismiss(device("c"))}} {
+		w.ok(w.redeem(step.newcomer, w.link("b", byPool)))
+		early := w.checked("b", step.op)
+		w.seat(step.newcomer)
+		w.is(w.do("b", step.op), failure.UpgradeRequired)
+		w.is(w.do("b", early), failure.Conflict)
+		w.ok(w.do("b", w.checked("b", step.op)))
+	}
 }

@@ -176,6 +176,8 @@ func (c *change) grant(m *rosterpb.Grant) error {
 	switch devices := c.Active(t.has); {
 	case can.Has(caps.Storage) && len(devices) != 1:
 		return failure.New(failure.Invalid, "storage belongs to one device, and %s has %d: name the device", m.Who, len(devices))
+	case can.Has(caps.Storage) && c.IsLeaving(devices[0]):
+		return failure.New(failure.Invalid, "%s is being removed from the strand", m.Who)
 	case can.Has(caps.Storage):
 		return c.grantStorage(devices[0])
 	case !t.Device.IsZero():
@@ -227,8 +229,6 @@ func (c *change) removable(who string) (Target, error) {
 	t, err := c.Find(cmp.Or(who, c.member))
 	switch {
 	case err != nil:
-	case c.IsLeaving(c.Devices[c.Actor]):
-		err = failure.New(failure.Forbidden, "this device is being removed from the strand")
 	case slices.Contains(c.Leaving(), t.id()): // an admin has decided that already
 	case t.Member != c.member:
 		err = need(c.holds, caps.Admin, "removing another member or their device")
@@ -272,17 +272,26 @@ func (c *change) expel(t Target) error {
 		}
 	}
 	if t.Device.IsZero() {
+		m := c.Members[t.Member]
+		m.Removed = true
+		c.Members[t.Member] = m
 		if err := c.write(`UPDATE strand_members SET removed_at = ?2 WHERE id = ?1`, t.Member, c.Now.Unix()); err != nil {
 			return err
 		}
 	}
-	if err := c.closeWhere(stateCancelled, func(v Invitation) bool {
-		return c.Devices[v.IssuerDevice].Removed || t.Device.IsZero() && v.Member == t.Member
-	}); err != nil {
+	if err := c.cancelInvitations(t); err != nil {
 		return err
 	}
 	c.rotateDiscoveryKey()
 	return c.saveSettings(c.db)
+}
+
+// cancelInvitations ends the links and recovery keys that t has made, and those by which a member could come back.
+func (c *change) cancelInvitations(t Target) error {
+	return c.closeWhere(stateCancelled, func(v Invitation) bool {
+		issuer := c.Devices[v.IssuerDevice]
+		return issuer.Removed || t.has(issuer) || t.Device.IsZero() && v.Member == t.Member
+	})
 }
 
 func (c *change) removeDevice(d Device) error {

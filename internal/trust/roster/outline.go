@@ -36,6 +36,9 @@ type outline struct {
 	Closure []byte
 	Pool    *pool.Table `json:",omitempty"`
 	Pooled  *Pooled     `json:",omitempty"`
+	// A whole outline has these too, for [Roster.StorageAfter].
+	DefaultStorage ids.Device `json:",omitzero"`
+	HasStoodIn     bool       `json:",omitempty"`
 }
 
 // Outline encodes the roster for a device. Unless whole is set, it holds only what the device needs to find the strand and
@@ -47,6 +50,9 @@ func (r *Roster) Outline(reader ids.Device, whole bool) ([]byte, error) {
 	o.Restores, o.KeyLifetime = r.Restores, r.keyLifetime
 	o.Forgettings, o.ForgetsKeys = r.Forgettings, r.ForgetsKeys
 	o.Roles, o.Migrations, o.Changelog = r.otherRoles, r.Migrations, r.Changelog
+	if whole {
+		o.DefaultStorage, o.HasStoodIn = r.defaultStorage, r.hasStoodIn
+	}
 	listed, own := map[string]bool{}, r.Devices[reader].Member
 	for _, d := range r.Devices {
 		matters := !d.Removed && (d.Member == own || d.Storage) || r.Members[d.Member].Caps.Has(caps.Admin)
@@ -99,6 +105,7 @@ func FromOutline(encoded []byte) (*Roster, error) {
 	r.Restores, r.keyLifetime = o.Restores, o.KeyLifetime
 	r.Forgettings, r.ForgetsKeys = o.Forgettings, o.ForgetsKeys
 	r.otherRoles, r.Migrations, r.Changelog = o.Roles, o.Migrations, o.Changelog
+	r.defaultStorage, r.hasStoodIn = o.DefaultStorage, o.HasStoodIn
 	for _, m := range o.Members {
 		r.Members[m.ID] = m
 	}

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/relayaddr"
@@ -88,6 +90,9 @@ func (w *world) apply(actor string, op []byte) (result []byte, err error) {
 		o, err = before.Apply(s, c, op)
 		return err
 	})
+	if proto.Equal(before.Closure, kept.Closure) { // merely reading a message changes its hidden fields
+		kept.Closure = before.Closure
+	}
 	if !reflect.DeepEqual(before, kept) {
 		w.Fatalf("the roster before the Op changed from %+v to %+v", kept, before)
 	}
