@@ -88,6 +88,7 @@ func (h *head) leap() (bool, error) {
 	}
 	h.position, h.continuity, h.signed = council.Beyond(from, b.now), unnamed, true
 	b.leap = h.position - from
+	h.Logger.Info("the positions leap, since a reboot may have hidden a rollback", "from", from, "to", h.position)
 	return true, h.writer.System(func(s programs.System) error { return signLeap(s, h.nonce, from, h.position) })
 }
 

@@ -53,9 +53,10 @@ func (f *fault) recoverAsFormerAdmin() error {
 
 // outage keeps most of a strand down, with a history that has gone on without the rest.
 type outage struct {
-	others    []*machine
-	old       *check.Record
-	endOutage func() error
+	// others are down, and voters are among them.
+	others, voters []*machine
+	old            *check.Record
+	endOutage      func() error
 }
 
 // split has a strand go on while two of its devices sleep, and then wakes them in an outage of all the others.
@@ -65,7 +66,7 @@ func (f *fault) split(founder, follower *machine, meanwhile func()) (*outage, er
 	wake := f.putAway([]*machine{founder, follower})
 	f.setAside(founder, follower)
 	meanwhile()
-	o := &outage{old: f.useAndAudit(f.session), others: f.lasting(devnet.Storage, devnet.Device)}
+	o := &outage{old: f.useAndAudit(f.session), others: f.lasting(devnet.Storage, devnet.Device), voters: f.lasting(devnet.Storage)}
 	o.endOutage = f.putAway(o.others)
 	f.setAside(o.others...)
 	if err := wake(); err != nil || f.stopped() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/interfaces/devnet"
 	"github.com/strandline/strandline/internal/lab/check"
 )
@@ -29,12 +30,20 @@ func (f *fault) recoverAndChoose() error {
 		if f.recoverWithout(founder, split.others) && f.follow(f.session, founder, follower) {
 			recovered = f.useAndAudit(f.session)
 		}
+		kept, chooser := f.random.IntN(2), &check.Chooser{Report: f.breach}
+		if kept == 0 && f.random.IntN(2) == 0 { // the old history will need the voter that this one removes
+			lost, _ := ids.ParseDevice(oneOf(f.random, split.voters...).device) // the node printed it
+			chooser.Removed = lost.Short()
+			f.await(f.ctx, check.Converges, "the removal of a lost voter", func(ctx context.Context) error {
+				_, err := founder.strand.Remove(ctx, lost.String())
+				return err
+			})
+		}
 		if err := split.endOutage(); err != nil || f.stopped() {
 			return err
 		}
 
 		sides, records := [][]*machine{split.others, {founder, follower}}, []*check.Record{split.old, recovered}
-		kept := f.random.IntN(len(sides))
 		f.Rewind(records[kept])
 		f.setAside(founder, follower)
 		f.keep(sides[kept]...)
@@ -50,7 +59,7 @@ func (f *fault) recoverAndChoose() error {
 				f.newUser(m.node).queue()
 			}
 			f.wait(time.Second, 3*time.Second)
-			f.choose(oneOf(f.random, admin, founder), records, kept)
+			f.choose(oneOf(f.random, admin, founder), chooser, records, kept)
 			for _, m := range sides[1-kept] {
 				f.awaitReport(m, lastTransfer(records[1-kept]))
 			}
@@ -69,7 +78,7 @@ func (f *fault) recoverAndChoose() error {
 }
 
 // choose has an admin compare the histories, and keep the old one (0) or the recovered one (1).
-func (f *fault) choose(admin *machine, records []*check.Record, kept int) {
+func (f *fault) choose(admin *machine, chooser *check.Chooser, records []*check.Record, kept int) {
 	var histories []strandline.History
 	compared := f.await(f.ctx, check.Converges, admin.name+" to see what each history alone holds", func(ctx context.Context) (err error) {
 		histories, err = admin.strand.Histories(ctx)
@@ -79,9 +88,11 @@ func (f *fault) choose(admin *machine, records []*check.Record, kept int) {
 		return nil
 	})
 	if compared {
-		f.note("%s chooses %s", admin.name, histories[kept].Name)
+		f.note("%s chooses %s, and is to be asked about %q", admin.name, histories[kept].Name, chooser.Removed)
 		f.await(f.ctx, check.Converges, "the choice", func(ctx context.Context) error {
-			return admin.strand.Choose(ctx, histories[kept].Name, strandline.ChooseOptions{Readmit: true})
+			return chooser.Try(func(readmit bool) error {
+				return admin.strand.Choose(ctx, histories[kept].Name, strandline.ChooseOptions{Readmit: readmit})
+			})
 		})
 	}
 }

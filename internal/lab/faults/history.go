@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -65,7 +68,11 @@ func (f *fault) followHistory() error {
 			return nil
 		}
 		commits := feed.stop()
-		f.checkFeed(commits, start, taken)
+		leaps, err := leapsIn(f.options.Dir)
+		if err != nil {
+			return err
+		}
+		f.checkFeed(commits, start, taken, leaps)
 		for at, want := range taken {
 			f.await(f.ctx, check.Converges, fmt.Sprint("an export at position ", at), func(ctx context.Context) error {
 				if _, err := admin.strand.ExportAt(ctx, path, at); err != nil {
@@ -78,7 +85,7 @@ func (f *fault) followHistory() error {
 				return err
 			})
 		}
-		f.note("%d commits and %d exports were compared", len(commits), len(taken))
+		f.note("%d commits and %d exports were compared, beside %d leaps", len(commits), len(taken), len(leaps))
 		return nil
 	})
 }
@@ -92,16 +99,44 @@ func (f *fault) unlessGone(err error) error {
 	return err
 }
 
-func (f *fault) checkFeed(commits []jsonapi.Commit, start strandline.Position, taken map[strandline.Position]rowSet) {
-	// Only after a reboot do positions leap, to the time in microseconds. That is further than a run has commits.
-	const leastLeap = 100_000
+// leaps maps the position at which a leap ended to that from which it began. Ends go by the microsecond, so no two are alike.
+type leaps map[strandline.Position]strandline.Position
+
+var loggedLeap = regexp.MustCompile(`the positions leap.* from=(\d+) to=(\d+)`)
+
+// leapsIn goes by the leaders' logs, since the feed's own account of its gaps is what is to be checked.
+func leapsIn(dir string) (leaps, error) {
+	paths, err := filepath.Glob(filepath.Join(dir, "*.log"))
+	found := leaps{}
+	for _, path := range paths {
+		log, unread := os.ReadFile(path)
+		err = errors.Join(err, unread)
+		for _, match := range loggedLeap.FindAllSubmatch(log, -1) {
+			from, _ := strconv.ParseUint(string(match[1]), 10, 64) // they are digits
+			to, _ := strconv.ParseUint(string(match[2]), 10, 64)
+			found[to] = from
+		}
+	}
+	return found, err
+}
+
+// bridge reports whether leaps alone lead from one position to another.
+func (l leaps) bridge(from, to strandline.Position) bool {
+	for to > from && l[to] != 0 {
+		to = l[to]
+	}
+	return to == from
+}
+
+func (f *fault) checkFeed(commits []jsonapi.Commit, start strandline.Position, taken map[strandline.Position]rowSet, leaps leaps) {
 	rebuilt, at := maps.Clone(taken[start]), start
 	for _, commit := range commits {
 		reboot := f.firstReboot.Load()
 		mayLeap := reboot != nil && commit.Time.After(reboot.Add(-time.Second)) // the strand's time is a lower bound
-		if at++; mayLeap && commit.Position > at+leastLeap && !slices.ContainsFunc(slices.Collect(maps.Keys(taken)), func(p uint64) bool { return at <= p && p < at+leastLeap }) {
-			at = commit.Position
+		if mayLeap && leaps.bridge(at, commit.Position-1) {
+			at = commit.Position - 1
 		}
+		at++
 		switch err := rebuilt.apply(commit); {
 		case commit.Position != at:
 			f.breach(check.Stamp, "the feed gave commit %d in place of %d", commit.Position, at)

@@ -4,22 +4,75 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/interfaces/api/client"
 	"github.com/strandline/strandline/internal/interfaces/devnet"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/lab/netlab"
 )
 
-// recoverOn trusts every device, since the lab's are honest, and the checker demands all that they hold.
+// recoverOn trusts a device only once a refusal has named it. The lab's are honest, and the checker demands all that they hold.
 func (s *session) recoverOn(ctx context.Context, n *node, key string, lost []string) (strandline.Recovery, error) {
-	o := strandline.RecoverOptions{RecoveryKey: key, Lost: lost}
-	for _, other := range s.nodes() {
-		o.Trust = append(o.Trust, other.device)
+	for {
+		recovery, err := n.strand.RecoverWith(ctx, strandline.RecoverOptions{RecoveryKey: key, Lost: lost, Trust: n.trusted})
+		named := check.AskedToTrust(err)
+		if err == nil {
+			s.checkDonor(ctx, n, recovery)
+		}
+		if named == "" {
+			return recovery, err
+		}
+		if undue := s.whyNeedless(ctx, n, named); undue != "" {
+			s.breach(check.Converges, "%s's recovery was refused for want of trust in a device that %s: %v", n.name, undue, err)
+			return recovery, err
+		}
+		s.logf("%s is asked to trust %s", n.name, named)
+		n.trusted = append(n.trusted, named)
 	}
-	return n.strand.RecoverWith(ctx, o)
 }
+
+// whyNeedless says why an admin should not have been asked to trust a device, or returns "".
+func (s *session) whyNeedless(ctx context.Context, admin *node, named string) string {
+	members, _ := admin.strand.Members(ctx, client.Stale) // an emptied disk knows of none
+	isTrusted := func(device string) bool {
+		return slices.Contains(admin.trusted, device) || slices.ContainsFunc(members, func(m strandline.Member) bool {
+			return slices.ContainsFunc(m.Devices, func(d strandline.Device) bool {
+				return d.ID == device && (d.Storage || isAdmin(m) || d.ID == admin.device)
+			})
+		})
+	}
+	if isTrusted(named) {
+		return "is trusted already"
+	}
+	// Only the admin's own position is sure to be the one that the recovery saw.
+	own, _ := admin.strand.Status(ctx)
+	for _, n := range s.nodes() {
+		if n.device == named {
+			if status, err := n.strand.Status(ctx); err == nil && status.Position < own.Position {
+				return "holds less than the admin's own"
+			}
+		}
+	}
+	return ""
+}
+
+// checkDonor objects if a recovery has taken a member's copy unasked.
+func (s *session) checkDonor(ctx context.Context, admin *node, recovery strandline.Recovery) {
+	members, _ := admin.strand.Members(ctx, client.Stale) // if it has just been killed, the audit still sees its data
+	for _, m := range members {
+		wasNamed := slices.ContainsFunc(m.Devices, func(d strandline.Device) bool { return slices.Contains(admin.trusted, d.ID) })
+		if strings.Contains(recovery.Warning, fmt.Sprintf("came from %q", m.Name)) && !isAdmin(m) && !wasNamed {
+			s.breach(check.Durable, "%s's recovery took the copy of %s, whom nobody had trusted", admin.name, m.Name)
+		}
+	}
+}
+
+func isAdmin(m strandline.Member) bool { return slices.Contains(strings.Split(m.Can, ","), "admin") }
 
 // recoverStrand destroys a majority of the voters under load, has the admin recover, and adds storage again.
 func (f *fault) recoverStrand() error {

@@ -55,6 +55,8 @@ type node struct {
 	rights   rights
 	// noCopy says that it keeps no replica.
 	noCopy bool
+	// trusted are the devices that its user's recoveries have been told to trust.
+	trusted []string
 	// stopLoad ends the node's load, and returns once its last request has.
 	stopLoad func()
 }

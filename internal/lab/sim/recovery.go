@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/invite"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // recoverRepeatedly destroys most voters of a settled strand, and continues it from one backup several times, while the
@@ -72,7 +74,13 @@ func (w *world) recoverRepeatedly(backedUp *check.Record) {
 func (w *world) chooseHistory(admin *machine, lost []*machine, old *check.Record) {
 	records := []*check.Record{old, w.histories[len(w.histories)-1]}
 	kept := oneOf(w.dice, 0, 1)
-	w.note(admin.name, "fault: the lost voters return")
+	chooser := &check.Chooser{Report: w.report}
+	if kept == 0 && w.oneIn(2) { // the old history will need the voter that this one removes
+		removed := oneOf(w.dice, lost...).id
+		chooser.Removed = removed.Short()
+		w.commit(admin, "remove", roster.Remove(removed.String()))
+	}
+	w.note(admin.name, "fault: the lost voters return", "removed", chooser.Removed)
 	w.recorder.Rewind(records[kept])
 	for _, m := range lost {
 		m.start()
@@ -84,7 +92,9 @@ func (w *world) chooseHistory(admin *machine, lost []*machine, old *check.Record
 		return len(histories) == len(records)
 	})
 	settled = settled && w.eventually(admin.name+" chooses", func() bool {
-		return c.strand.ChooseWith(c.ctx, arbiter.Chooser{Readmit: true}, histories[kept].Name) == nil
+		return chooser.Try(func(readmit bool) error {
+			return c.strand.ChooseWith(c.ctx, arbiter.Chooser{Readmit: readmit}, histories[kept].Name)
+		}) == nil
 	})
 	for _, m := range w.all(isMember) {
 		settled = settled && w.eventually(m.name+" is on the chosen history", func() bool { return m.history() == admin.history() })
@@ -103,7 +113,10 @@ func (m *machine) recovers() bool {
 	if c.strand == nil {
 		return false
 	}
-	_, err := c.strand.Recover(c.ctx)
+	_, err := c.strand.RecoverWith(c.ctx, strand.RecoverOptions{Trusts: func(ids.Device) bool { return false }})
+	if check.AskedToTrust(err) != "" {
+		m.world.report(check.Converges, "%s is asked to trust a device, though all are stopped: %v", m.name, err)
+	}
 	// A sole voter may not have noticed its loss, which the other devices still must.
 	return err == nil || errors.Is(err, failure.Invalid) && c.read(check.Fresh).Code == ""
 }
