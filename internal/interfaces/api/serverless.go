@@ -60,6 +60,28 @@ func leavesNewTransaction(h http.Header, p hrana.Pipeline) bool {
 	return begins(h, p) && !new(stream).endsLastTransaction(stepsOf(&p.Requests[0]))
 }
 
+// leavesSavepoint reports whether that client's application means to enter a transaction by SAVEPOINT, as it could in SQLite.
+func leavesSavepoint(h http.Header, p hrana.Pipeline) bool {
+	if !isServerless(h, p) || strings.HasPrefix(p.Baton, openBaton) {
+		return false
+	}
+	var open []string
+	for _, step := range stepsOf(&p.Requests[0]) {
+		switch sqltext.Classify(step.Stmt.SQL) {
+		case sqltext.Commit, sqltext.Rollback:
+			open = nil
+		case sqltext.Savepoint:
+			if verb, name := sqltext.SavepointOf(step.Stmt.SQL); verb == "savepoint" {
+				open = append(open, name)
+			} else if i := slices.Index(open, name); verb == "release" && i >= 0 {
+				open = open[:i]
+			}
+		default:
+		}
+	}
+	return len(open) > 0
+}
+
 // answerUnbegun answers a request that was to open a transaction and has not. What is lined up behind it would commit alone,
 // so its stream is held. A lone BEGIN then seems to succeed, and the next statement gets its error: the client sends
 // ROLLBACK only for a transaction that has begun. But it must never believe that it has entered one where lone writes are
@@ -90,7 +112,7 @@ func whyUnbegun(h http.Header, p hrana.Pipeline, reply hrana.Reply) error {
 		return nil
 	}
 	failed := cmp.Or(reply.Responses[0].Err, firstError(reply.Responses[0].Steps))
-	if failed == nil || !leavesNewTransaction(h, p) {
+	if failed == nil || !leavesNewTransaction(h, p) && !leavesSavepoint(h, p) {
 		return nil
 	}
 	return failed.Failure()

@@ -77,6 +77,35 @@ func TestWhatTheServerlessClientLinesUpBehindALostBeginDoesNotCommitAlone(t *tes
 	}
 }
 
+// This is a stated limit: see docs/guarantees.md.
+func TestAStatementBehindABeginThatNeverArrivedCommitsWhereLoneWritesDo(t *testing.T) {
+	t.Parallel()
+	d := startBank(t)
+	for i, url := range []string{"/strands/bank", "/strands/bank/mixed"} {
+		d.connectServerless(t, url).exec(credit) // the client is new again after its BEGIN has failed
+		d.wantBalances(t, 100, 110+10*int64(i))
+	}
+}
+
+func TestNoOtherWayToBeginWorksWhereTheServerlessClientMayWriteAlone(t *testing.T) {
+	t.Parallel()
+	d := startBank(t)
+	c := d.connectServerless(t, "/strands/bank")
+	for _, begin := range []func() reply{
+		func() reply { return c.exec("SAVEPOINT a") },
+		func() reply { return c.run("SAVEPOINT a") },
+		func() reply { return c.exec("SAVEPOINT a; SAVEPOINT b; RELEASE b") },
+		func() reply { return c.run("/* x */ begin deferred transaction t") },
+		func() reply { return c.exec("SELECT 1;; BEGIN EXCLUSIVE") },
+	} {
+		begin().want(t, 200, `"error"`)
+		c.exec(credit).want(t, 200, `"error"`)
+		c.run(credit).want(t, 200, `"error"`)
+		c.exec("ROLLBACK").want(t, 200, inAutocommit)
+	}
+	d.wantBalances(t, 100, 100)
+}
+
 func TestTheServerlessClientRunsNothingAloneAtTheURLForTransactions(t *testing.T) {
 	t.Parallel()
 	c := startBank(t).connectServerless(t, "/strands/bank/tx")
