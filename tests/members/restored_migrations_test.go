@@ -36,6 +36,23 @@ func TestARestoreBringsBackWhichMigrationItsFileHad(t *testing.T) {
 	}
 }
 
+func TestARevocationOutlastsARestoreAndIsNotMadeAgain(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	list := []strandline.Migration{
+		{Name: "1.sql", SQL: "-- strandline: grant insert:old to clerk\nCREATE TABLE old(x); ALTER TABLE old RENAME TO new"},
+		{Name: "2.sql", SQL: "-- strandline: revoke insert:old from clerk"},
+	}
+	between := migratedExport(n, list[0])
+	must(n.Root.Migrate(n.Ctx, list))
+	must(n.Root.Restore(n.Ctx, between))
+	list[1].Name = "3.sql" // none runs twice under one number
+	n.Is(errOf(n.Root.Migrate(n.Ctx, list)), strandline.ErrInvalid)
+	n.Shows(n.Root, "PRAGMA user_version", "[[1]]")
+	list[1].SQL = "SELECT 1" // a restore gives no right back
+	n.Is(errOf(n.Root.Migrate(n.Ctx, list)), nil)
+	n.Shows(n.Root, "PRAGMA user_version", "[[2]]")
+}
+
 func TestNotEvenAnAdminRepeatsAMigrationThatWasRestoredAway(t *testing.T) {
 	n := testkit.NewNetwork(t)
 	list := []strandline.Migration{{Name: "1.sql", SQL: "CREATE TABLE payments AS SELECT 'eggs' AS note"}, {Name: "2.sql", SQL: "DELETE FROM payments"}}

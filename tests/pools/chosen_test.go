@@ -51,7 +51,7 @@ func TestAnEvictionNamesTheSavedCopyThatItLeaves(t *testing.T) {
 func TestAHostOfAHistoryThatWasGivenUpCanJoinTheChosenOne(t *testing.T) {
 	inPool(t, unnamed(5), func(w *world) {
 		s, lost, third, sides := w.recoverWithoutACommit()
-		w.chooseOld(s, sides[0].Name)
+		w.chooseOld(s, sides[0].Name, lost)
 		time.Sleep(time.Minute)
 		must(third.Drain(w.Context()))
 		w.within(2*replaceAfter, "the strand is moved", func() bool {
@@ -64,7 +64,7 @@ func TestAHostOfAHistoryThatWasGivenUpCanJoinTheChosenOne(t *testing.T) {
 func TestADrainNamesAGuestWhoseHistoryWasGivenUp(t *testing.T) {
 	inPool(t, unnamed(5), func(w *world) {
 		s, lost, third, sides := w.recoverWithoutACommit()
-		w.chooseOld(s, sides[0].Name)
+		w.chooseOld(s, sides[0].Name, lost)
 		time.Sleep(time.Minute)
 		later := slices.DeleteFunc(w.running(), func(m *machine) bool { return m == third || slices.Contains(lost, m) })[0]
 		if d := later.drainAndWait(); !slices.Equal(d.Unpooled, []string{"s0"}) {
@@ -74,8 +74,14 @@ func TestADrainNamesAGuestWhoseHistoryWasGivenUp(t *testing.T) {
 }
 
 // chooseOld goes back to hosts that the pool has replaced in the recovered history, which needs the admin's word.
-func (w *world) chooseOld(s *strandline.Strand, name string) {
+func (w *world) chooseOld(s *strandline.Strand, name string, replaced []*machine) {
 	w.Helper()
-	w.is(s.Choose(w.Context(), name), strandline.ErrInvalid)
+	err := s.Choose(w.Context(), name)
+	w.is(err, strandline.ErrInvalid)
+	for _, m := range replaced {
+		if !strings.Contains(err.Error(), m.id[:8]) {
+			w.Fatal("the choice gave", err)
+		}
+	}
 	w.is(s.ChooseWith(w.Context(), name, strandline.ChooseOptions{Readmit: true}), nil)
 }

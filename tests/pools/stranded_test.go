@@ -118,7 +118,7 @@ func TestADrainNamesAGuestWithNoMajorityAndEndsAfterItsRecovery(t *testing.T) {
 func TestAGuestWhoseHistoryWasGivenUpIsNoAlarmAndCanBeEvicted(t *testing.T) {
 	inPool(t, unnamed(5), func(w *world) {
 		s, lost, third, sides := w.recoverWithoutACommit()
-		w.chooseOld(s, sides[0].Name)
+		w.chooseOld(s, sides[0].Name, lost)
 		time.Sleep(time.Minute)
 		later := slices.DeleteFunc(w.running(), func(m *machine) bool { return m == third || slices.Contains(lost, m) })[0]
 		if health := must(later.Health(w.Context())); health.Degraded > 0 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -49,18 +50,25 @@ func (d *device) choose(side int) {
 	d.must(d.strand().Choose(d.Context(), nil, d.histories()[side].Name))
 }
 
-// chooseReadmitting is a choice that must first stop for a word on the other history's removals.
-func (d *device) chooseReadmitting(side int) {
+// chooseReadmitting is a choice that must first stop for a word on the devices that the other history has removed, or for
+// being unable to read it if none are given.
+func (d *device) chooseReadmitting(side int, removed ...*device) {
 	d.Helper()
 	name := d.histories()[side].Name
-	if err := d.strand().Choose(d.Context(), nil, name); !asksForReadmit(err) {
+	if err := d.strand().Choose(d.Context(), nil, name); !asksForReadmit(err, removed...) {
 		d.Fatal("the choice with no word on removals gave", err)
 	}
 	d.must(d.strand().ChooseWith(d.Context(), arbiter.Chooser{Readmit: true}, name))
 }
 
-func asksForReadmit(err error) bool {
-	return errors.Is(err, failure.Invalid) && strings.Contains(err.Error(), "--readmit")
+func asksForReadmit(err error, removed ...*device) bool {
+	if !errors.Is(err, failure.Invalid) || !strings.Contains(err.Error(), "--readmit") {
+		return false
+	} else if len(removed) == 0 {
+		return strings.Contains(err.Error(), "can't be read")
+	}
+	_, named, _ := strings.Cut(err.Error(), "They are ")
+	return strings.Count(named, ", ") == len(removed)-1 && !slices.ContainsFunc(removed, func(d *device) bool { return !strings.Contains(named, d.id.Short()) })
 }
 
 // returnTo has the user open the address of a history that the device has left. That history may have removed it.

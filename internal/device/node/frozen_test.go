@@ -222,7 +222,7 @@ func TestHostsThatARecoveryHasRemovedKeepTheirLaterCommits(t *testing.T) {
 				phone.isFrozen(1)
 
 				if keeps == oldSide {
-					admin.chooseReadmitting(keeps)
+					admin.chooseReadmitting(keeps, lost...)
 				} else {
 					admin.choose(keeps)
 				}

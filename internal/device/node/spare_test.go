@@ -82,7 +82,7 @@ func TestAHostThatOnlyTheLosingHistoryRemovedCanBeAddedAgain(t *testing.T) {
 		voter.mustExec(increment)
 		c.net.SetFate(healthy)
 		voter.isFrozen(1)
-		voter.chooseReadmitting(oldSide)
+		voter.chooseReadmitting(oldSide, host)
 		voter.commitsSoon()
 		time.Sleep(time.Minute)
 		c.must(voter.node.Enlist(c.Context(), host.node.HostAddress(), voter.hostLink(), 0))
