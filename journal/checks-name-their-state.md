@@ -31,7 +31,7 @@ A wrong first guess: taking storage from each target in turn. That can call in t
 ## Two removals at once
 
 Before a device takes anyone's storage, it [checks that one which stays has all the kept history](bugs/removal-takes-unfetched-history.md). Two removals each passed, and together left no holder.
-The op now carries a digest of the storage devices that were checked. The leader refuses it if they have changed, and the device checks again, up to five times. An earlier release names none, and gets `upgrade_required`, but only in a strand that keeps a history.
+The op now carries a digest of the storage devices that were checked, and of which of them leave. The leader refuses it if they have changed, and the device checks again, up to five times. An earlier release names none, and gets `upgrade_required`, but only in a strand that keeps a history.
 
 Naming only the holder that was found would conflict less often. It needs a second form for leavers that don't answer, and changes of storage are rare, so the digest won.
 
@@ -43,3 +43,25 @@ A device with no copy compared its admission with whatever outline it had. For a
 Swapping two statements closes that instant, but not the kind. An outline now carries its history, on disk too, and `JoinedAgain` uses only one of the membership's own. An outline that an earlier release saved counts as the first history's, and so is fetched again after a recovery.
 
 **Cost.** One number in the membership.
+
+## What a second reader broke
+
+A model that wrote none of this crossed it with dead voters, stand-ins, pools and moves. Each test below failed before its fix, but for the two of stand-ins and hosts, whose gaps were found by reading.
+
+| Gap | Fix | Test |
+|---|---|---|
+| **A strand could write no more.** The choice removed both live voters, and the third was dead. Nobody could be granted storage, the dead one was the last, and `recover` saw a working majority | Grants commit while someone is leaving, and so does fetching a copy. A leaver can send no op at all | `TestAChoiceThatLeavesOnlyDeadStorageIsMendedByGrantingMore` |
+| A leaver's recovery key worked until its seat had gone, so it could freeze the history again and choose its own | The choice cancels its keys and links | `TestALeaversRecoveryKeyEndsWithTheChoice` |
+| A member whose device was named first was never removed, since it then had no device left | It is listed until it has gone itself | `TestAChoiceRemovesAMemberWhoseDeviceItAlsoNames` |
+| A choice took storage from the last holders of kept history | The voter that proposes it makes the check | `TestAChoiceKeepsTheLastHoldersOfAStretchOfHistory` |
+| The check counted on a stand-in that the same removal relieves | It foresees that. The leader compares the digest with what the op has done, so a wrong forecast gives a conflict and no loss | `TestAStandInThatARemovalRelievesIsNotCountedOnForTheHistory` |
+| A pool's dismissal and the handing to hosts made no check | They do. Below level 4 an earlier host's still pass, or it couldn't replace a dead one | `TestHostsTakeStorageOnlyAsItWasChecked` |
+| An outline that was asked for before a move, and given after it, was saved as the former history's | It is asked for again | `TestAnOutlineIsSavedAsThatOfTheHistoryWhichGaveIt` |
+
+The hosts' gap was narrow. Both ops leave three other voters, so it took about seven voters, or archives that had lacked room.
+
+**Costs.** With a history kept, dismissing a dead host or relieving a sleeping founder takes 3 s more. And a thief could now hold up his own removal by withholding history, so a frozen strand takes `--keep off`.
+
+**What held:** a leaver that leads, with it or another voter killed at four moments, and a recovery while devices are leaving. A second freeze meanwhile, and earlier releases, were only read.
+
+**Left as it is.** A pool's own strand drops a voter with no check, which matters only if an admin has it keep a history. And the digest is part of the op, so a repeat under a key is refused as another transaction once storage has changed. No interface sends such an op under a key.

@@ -37,6 +37,18 @@ An admission that a voter has signed would tell a true newcomer from a stranger.
 
 So the member is left out, and saves its commits when it joins again.
 
+**A proof that this can't be fixed was offered, and a second model refuted it in part.** It ran: the newcomer may be asleep, so the admin gets the same bytes as if it had never joined, and must go on.
+
+| Attempt | Outcome |
+|---|---|
+| Keep a sleeping newcomer's commits | Fails. No device in reach holds them. That is the stated limit of any recovery without their holders |
+| Wait in case there is a newcomer | Fails. It would be for ever, in every recovery |
+| Take a newcomer that is running, as the test's is | **The proof says nothing of it.** That one case can't be helped doesn't excuse another that can be told from it |
+| Ask the relays | **"The same bytes" holds only of today's protocol.** The relays are in reach, and a voter can leave word there before it acknowledges an admission, as an only voter does with its mark |
+
+So a fix is possible. The leader files a signed admission at the strand's relays as a lasting record, with the councils that lead to it. The survey reads those, and treats the device like any known member: it asks it, needs `--trust` for its copy, and names it if it is silent.
+That answers the objections above, since no member can forge one and an idle newcomer needn't call. It costs a record for each admission, and a wait for a relay in each. What would remain is a newcomer whose relays have lost that record too. It has not been built, so this stays a known issue.
+
 ## A thief who keeps the old majority running
 
 A member that has not yet followed opens the admin's link, and its voters answer that this admin has been removed. That is also what it hears when a former admin sends it a link while the true strand works, and [refusing that](consent.md#who-can-say-that-a-recovery-is-true) is what keeps its writes from that admin.

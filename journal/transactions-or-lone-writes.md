@@ -26,6 +26,18 @@ So both send the same bytes for W, and the node has received nothing else from e
 
 So the node can only see to it that B never works at such a URL: when its `BEGIN` does arrive, that is refused, with all behind it. What remains is a program that has never once worked against this release, whose `BEGIN` is lost, and that doesn't await it. A token that is refused, or a body that can't be read, counts as lost.
 
+### Attempts to refute it
+
+A second model read the client's source again, and tried these. The claim stands.
+
+| Attempt | Outcome |
+|---|---|
+| More state in the client | Each failed request clears the baton and the flag, and nothing else about it reaches the next |
+| Tell them apart by the TCP connection, a cookie or a redirection | B's `BEGIN` never arrived, so the node has set none. A proxy shares connections anyway |
+| Hold W until a `COMMIT` follows, or doesn't | B sends that only once W is answered, and A needs an answer that is true |
+| Run lone writes only with a baton | A has none either. If a read gave one, so would a read that B has lined up. If only a special statement did, A must be changed, and can then as well use `tx/` |
+| Find a B that works at the strand's own URL, or whose refusal lets the rest commit | **This found a bug beside the claim.** `SAVEPOINT` begins a transaction in SQLite. It was refused, but what was lined up behind it committed alone, at every run. Its stream is now held too (`TestNoOtherWayToBeginWorksWhereTheServerlessClientMayWriteAlone`) |
+
 ## `mixed/`
 
 The rule broke MikroORM, which takes one URL. `mixed/` lifts it, and only it: the holds after failures still apply. The manual states the risk.
