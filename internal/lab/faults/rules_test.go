@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -261,6 +262,34 @@ func TestRecoveryAdoptsTheBestReplica(t *testing.T) {
 		s.must(err)
 		s.commit(m)
 	}
+}
+
+func TestARecoveryAsksBeforeItAdoptsAMembersReplica(t *testing.T) {
+	s := newStage(t, true)
+	admin, member := s.admin(), s.devices[1]
+	_, err := admin.strand.Grant(s.ctx, member.device, "write,schema")
+	s.must(err)
+	var last check.Op
+	s.without(slices.DeleteFunc(slices.Clone(s.devices), func(m *machine) bool { return m == member }), func() {
+		last = s.commit(member)
+		s.must(failureOf(s.read(member.node, check.Fresh)))
+		s.stayDead(s.voters...)
+	})
+	var lost []string
+	for _, m := range s.voters {
+		lost = append(lost, m.device)
+	}
+	recovery, err := s.recoverOn(s.ctx, admin.node, "", lost)
+	if s.must(err); recovery.Adopted < last.Position || !slices.Equal(admin.trusted, []string{member.device}) {
+		t.Errorf("with %d committed, and trust in %v, the recovery is %+v", last.Position, admin.trusted, recovery)
+	}
+	for _, m := range s.voters {
+		s.must(s.takeDown(s.ctx, m, kill, func() error { return nil }))
+	}
+	if !s.follow(s.session, admin, append(s.voters, s.devices[1:]...)...) {
+		t.Fatal("not all have followed")
+	}
+	s.commit(member)
 }
 
 // stayDead kills machines until the test starts them again.
