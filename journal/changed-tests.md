@@ -450,16 +450,16 @@ Models that had made none of these changes judged them, by reading unless a row 
 
 | Change | Why, and what replaces it | Verdict |
 |---|---|---|
-| `TestNoLostReplyLetsTheRestOfATransactionCommitAlone` has its stray batch's unconditional `COMMIT` back | 84b9d83a had eased it needlessly | Not yet judged |
-| `TestWhatTheServerlessClientLinesUpBehindALostBeginDoesNotCommitAlone` is no longer expected to fail | It demands that `BEGIN` fails at the strand's own URL, and that nothing commits behind a lost one at `tx/`. A lone write at the own URL still commits, [as it must](transactions-or-lone-writes.md#what-no-node-can-fix) | Not yet judged |
-| `TestAWrongStatedURLIsRefused` is deleted | The header is gone | Not yet judged |
-| `TestAServerlessClientThatStatesNoURLBeginsNothing` becomes `TestTheServerlessClientBeginsNothingWhereItMayWriteAlone` | It also demands that what follows a refused `BEGIN` is refused, so it ends each with `COMMIT` or `ROLLBACK` | Not yet judged |
-| `TestAClientThatStatesItsURLNeverSplitsATransaction` becomes `TestAClientAtTheURLForTransactionsNeverSplitsOne`. It, `TestNoLostReplyLetsTheRestOfATransactionCommitAlone`, `TestAClientThatCannotSeeItsCommitFailStaysInItsTransaction`, `TestTheServerlessClientCanPrepareItsWayOut` and the transactions of clients/js/{serverless,ended}.test.js connect at `tx/` | They were redirected there. Their lone statements use a second connection, or a transaction. The faults are the same | Not yet judged |
-| `TestNoRefusalInsideATransactionLetsTheRestCommitAlone` runs at `tx/` and `mixed/`. `TestWhatTheServerlessClientLinesUpBehindAFailedBeginDoesNotCommitAlone`, `TestNothingCommitsBehindABeginWhoseStrandCouldNotBeOpened`, `TestTheServerlessClientKeepsNoSettingForALaterCall` and their twins in serverless.test.js run at `mixed/` | They need both kinds on one connection. At `tx/` the new rule would pass them even with no hold | Not yet judged |
-| `TestAQueryOfTheSettingsSeesThatItsConnectionHasForeignKeysOff` is no longer expected to fail | It demands 0 or `invalid`, at each level and in each kind of transaction | Not yet judged |
-| `TestAJoinWithAStarAndARowIDListsNoSystemTables` (expected to fail), `TestAQueryOfTheCatalogByRowIDMayNameItsColumnsInEveryWay` and one case of `TestAJoinThatNamesARowIDListsNoSystemTables` become `TestAQueryOfTheCatalogThatWouldListSystemTablesIsRefused` | Those forms saw the system's tables, and are now refused | Not yet judged |
-| `TestAMigrationRevokesAgainAfterARestore` is deleted. `TestAFailedMigrationChangesNoRoleAndARestoredStrandMigratesAgain` and `TestOnlyAnAdminMakesTheChangesOfRolesThatARestoredCountSkipped` give their repeated files new numbers | No migration runs twice under one number, which `TestNotEvenAnAdminRepeatsAMigrationThatWasRestoredAway` demands | Not yet judged |
-| `TestWhatJSONCannotHold` demands a blob, where it demanded U+FFFD | Text is never altered | Not yet judged |
+| `TestNoLostReplyLetsTheRestOfATransactionCommitAlone` has its stray batch's unconditional `COMMIT` back | 84b9d83a had eased it needlessly | Stricter. The batch no longer spares the node by a condition of its own |
+| `TestWhatTheServerlessClientLinesUpBehindALostBeginDoesNotCommitAlone` is no longer expected to fail | It demands that `BEGIN` fails at the strand's own URL, and that nothing commits behind a lost one at `tx/`. A lone write at the own URL still commits, [as it must](transactions-or-lone-writes.md#what-no-node-can-fix) | Stricter at `tx/`. It was looser at the own URL, where it no longer played the lost `BEGIN`, so nothing showed the remainder. `TestAStatementBehindABeginThatNeverArrivedCommitsWhereLoneWritesDo` now does |
+| `TestAWrongStatedURLIsRefused` is deleted | The header is gone | As strict. Nothing reads the header, so it can mislead nobody |
+| `TestAServerlessClientThatStatesNoURLBeginsNothing` becomes `TestTheServerlessClientBeginsNothingWhereItMayWriteAlone` | It also demands that what follows a refused `BEGIN` is refused, so it ends each with `COMMIT` or `ROLLBACK` | Stricter. Every old way to begin is still refused, and now what follows it too |
+| `TestAClientThatStatesItsURLNeverSplitsATransaction` becomes `TestAClientAtTheURLForTransactionsNeverSplitsOne`. It, `TestNoLostReplyLetsTheRestOfATransactionCommitAlone`, `TestAClientThatCannotSeeItsCommitFailStaysInItsTransaction`, `TestTheServerlessClientCanPrepareItsWayOut` and the transactions of clients/js/{serverless,ended}.test.js connect at `tx/` | They were redirected there. Their lone statements use a second connection, or a transaction. The faults are the same | As strict. The old ones were at `tx/` from their `BEGIN` on, and meet the same faults there. The lone write that followed a `ROLLBACK` is now forbidden on that connection, and a whole transaction shows that it works again |
+| `TestNoRefusalInsideATransactionLetsTheRestCommitAlone` runs at `tx/` and `mixed/`. `TestWhatTheServerlessClientLinesUpBehindAFailedBeginDoesNotCommitAlone`, `TestNothingCommitsBehindABeginWhoseStrandCouldNotBeOpened`, `TestTheServerlessClientKeepsNoSettingForALaterCall` and their twins in serverless.test.js run at `mixed/` | They need both kinds on one connection. At `tx/` the new rule would pass them even with no hold | The first is stricter, as it has both URLs. The rest are as strict: `mixed/` takes lone writes as their old URL did, so only the hold can pass them |
+| `TestAQueryOfTheSettingsSeesThatItsConnectionHasForeignKeysOff` is no longer expected to fail | It demands 0 or `invalid`, at each level and in each kind of transaction | Stricter. It asked for the wrong answer, and now allows none in five forms. A write must still get the exact value |
+| `TestAJoinWithAStarAndARowIDListsNoSystemTables` (expected to fail), `TestAQueryOfTheCatalogByRowIDMayNameItsColumnsInEveryWay` and one case of `TestAJoinThatNamesARowIDListsNoSystemTables` become `TestAQueryOfTheCatalogThatWouldListSystemTablesIsRefused` | Those forms saw the system's tables, and are now refused | As strict. Each form is still pinned, now to a refusal, and the form that the refusal advises must work. Six queries that filtered the system's tables out themselves got right answers before, and are now refused |
+| `TestAMigrationRevokesAgainAfterARestore` is deleted. `TestAFailedMigrationChangesNoRoleAndARestoredStrandMigratesAgain` and `TestOnlyAnAdminMakesTheChangesOfRolesThatARestoredCountSkipped` give their repeated files new numbers | No migration runs twice under one number, which `TestNotEvenAnAdminRepeatsAMigrationThatWasRestoredAway` demands | The two are as strict. The deletion was looser: nothing tried a revocation again after a restore. `TestARevocationOutlastsARestoreAndIsNotMadeAgain` does. Under its new number such a file is refused until the revocation, which still stands, is taken out |
+| `TestWhatJSONCannotHold` demands a blob, where it demanded U+FFFD | Text is never altered | Stricter. It demands the very bytes |
 
 ### The outbox
 
@@ -480,11 +480,11 @@ Models that had made none of these changes judged them, by reading unless a row 
 
 | Change | Why, and what replaces it | Verdict |
 |---|---|---|
-| `TestADeviceThatAGivenUpRecoveryAdmittedAgainKeepsItsWritesInOrder` fails again for a late commit | a6a709f9 had it log a true bug, which is now fixed | Not yet judged |
-| `TestAGuestIsBarredThoughItsHostCrashesAsItLeaves` is added | 384ed960 had replaced `TestAGuestIsBarredBeforeItsHostLeavesIt` with a test that doesn't crash. With the eviction's note planted after the leaving, the new one fails 3 runs of 3 | Not yet judged |
-| `outvoted`, in the pools' tests of clocks, loses the 5 s that a72c966f added | The wait wasn't needed | Not yet judged |
-| `TestAChoiceKeepsOutStorageThatTheOtherHistoryRemoved` and `TestTwoRemovalsAtOnceLeaveAHolderOfAllTheHistory` are no longer expected to fail | They demand the fix. In the first, the stolen device writes and removes all through the choice | Not yet judged |
-| `TestAStrandThatHasGoneOnIsNotAbandonedForADeadRecovery`, `TestHostsThatARecoveryHasRemovedKeepTheirLaterCommits`, `TestAHostThatOnlyTheLosingHistoryRemovedCanBeAddedAgain`, and three tests of pools that go back to the old history, choose with `Readmit` | The plain choice now stops there, and they first demand that it does. `chooseOldWithoutClosing` adds `Readmit` only if it is asked for | Not yet judged |
+| `TestADeviceThatAGivenUpRecoveryAdmittedAgainKeepsItsWritesInOrder` fails again for a late commit | a6a709f9 had it log a true bug, which is now fixed | Stricter. It is the test from before a6a709f9 |
+| `TestAGuestIsBarredThoughItsHostCrashesAsItLeaves` is added | 384ed960 had replaced `TestAGuestIsBarredBeforeItsHostLeavesIt` with a test that doesn't crash. With the eviction's note planted after the leaving, the new one fails 3 runs of 3 | Stricter, as an addition. Its image has unsynced writes too, so it is a kill and no power cut, but the test that it makes up for read only memory |
+| `outvoted`, in the pools' tests of clocks, loses the 5 s that a72c966f added | The wait wasn't needed | Stricter. The third voter stops 5 s sooner, as it first did |
+| `TestAChoiceKeepsOutStorageThatTheOtherHistoryRemoved` and `TestTwoRemovalsAtOnceLeaveAHolderOfAllTheHistory` are no longer expected to fail | They demand the fix. In the first, the stolen device writes and removes all through the choice | Stricter. The second also goes back to the history's start, and the first demands that the stolen device never commits |
+| `TestAStrandThatHasGoneOnIsNotAbandonedForADeadRecovery`, `TestHostsThatARecoveryHasRemovedKeepTheirLaterCommits`, `TestAHostThatOnlyTheLosingHistoryRemovedCanBeAddedAgain`, and three tests of pools that go back to the old history, choose with `Readmit` | The plain choice now stops there, and they first demand that it does. `chooseOldWithoutClosing` adds `Readmit` only if it is asked for | Looser as changed: any refusal that offered `--readmit`, or in the pools any `invalid`, was taken for due. Now each demands the devices that must be named, or that the other history can't be read, which is also all that `chooseOldWithoutClosing` yields to. As strict now |
 
 ### An only voter's witness
 
@@ -571,3 +571,13 @@ Models that had made none of these changes judged them, by reading unless a row 
 |---|---|---|
 | The `long_faults` step runs three faults for every four cores, and not all at once. Its faults, seeds, rates and limits are the same | It has 8 cores, where it had 32. With all 13 on four cores, `evict` and `full-hosts` [failed](ci-lanes.md#what-went-wrong) | not yet judged |
 | The race step runs three tests for every four cores, where it ran one for two. Every step has 4 or 8 cores | [Steps run side by side](ci-lanes.md). No test's limits, timing, workload or seed changed | not yet judged |
+
+### The lab's leaps and admins, and a hung disk
+
+| Change | Why, and what replaces it | Verdict |
+|---|---|---|
+| `checkFeed` accepts a gap only after a reboot, and only if leaps that leaders have logged lead from its start exactly to its end | Since 39472c2d any large gap passed after a reboot, with whatever commits it hid. With a feed that skips the first commit after a leap, seed 1 of `history` fails | not yet judged |
+| `TestADiskThatHangsAmidWritesHoldsUpNoCallAndDeniesNoWrite` is added, on the real clock | cd49e0de had the virtual one's disk hang only when idle. Its only bound is that each call ends while the disk still hangs. It fails if `Await` does not wait for an entry that the disk is taking | not yet judged |
+| `strandlab faults` trusts a device only once a refusal has named it. It objects if that one is trusted already or holds less than the admin, or if a member's copy is taken unasked. The simulator trusts nobody | Since dc82b16c both trusted all. `TestARecoveryAsksBeforeItAdoptsAMembersReplica` is added, and objects to a recovery that trusts all. `TestRecoveryAdoptsTheBestReplica` objects to one that trusts none | not yet judged |
+| Both choose by default. In half the runs that keep the old history, the recovered one first removes a voter. Only a refusal that names just that one is answered with `Readmit`, and the choice must give it | Since ce046e75 both readmitted all. The new draws change what follows them in each seed. The simulator's seed 10 caught the new plant `choice-readmits` | not yet judged |
+| `TestStorageIsTakenFromAStrandWithAHistoryOnlyAsItWasChecked` makes its digests from an outline | The digest now says who leaves. Its steps and outcomes are the same | not yet judged |
