@@ -59,6 +59,9 @@ Positions up to the last fork are now doubted too.
 A repeat in that rest pays twice if its key has been dropped and it has no true date: its device is below level 3, or is a level-3 machine that was paused. The level-3 leader would have paid it twice as well.
 Refusing these would refuse the first keyed write of nearly every old phone, since a phone that pays and sleeps has last heard of its own commit. The model doesn't have this case: its old leaders judge no queued write.
 
+On the real programs, a phone of a54737ec had all ten keyed writes of a backlog refused after a forgetting, behind an unkeyed one that committed, and then went on paying.
+One of b063cec2 had its next four refused too: it can't say that its backlog has ended, and nobody else was committing.
+
 An old outbox has no state `spent`, and shows that as rejected, with the code and the message that names the commit.
 
 ## Restores
@@ -71,7 +74,7 @@ That also holds back writes that were never sent, which level 3 could tell apart
 `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue` drives the real sequencer, replica, key table and restore. Three phones of levels 2 to 4 are models of what the protocol says they send, so the real outbox is not in it.
 The leaders of levels 2 and 3 are a stand-in that stores and drops keys as they did. The truth is read from the rows. It was written just after the ledger, from the promises, and not before it.
 
-120 seeds of 150 steps take about 9 s. 1,500 seeds are clean. `go test ./internal/lab/sim/exact -run Ledger -ledger-plants` plants each of these, and demands the finding.
+150 seeds of 150 steps take 10 to 20 s. 1,500 of the first kind are clean. `go test ./internal/lab/sim/exact -run Ledger -ledger-plants` plants each of these, and demands the finding.
 
 | Planted | The old bug | Finding |
 |---|---|---|
@@ -87,6 +90,7 @@ The leaders of levels 2 and 3 are a stand-in that stores and drops keys as they 
 
 The code that held the four bugs of restores is deleted, so they can't be planted line for line. Their plants remove the refusal that replaced it, and the model finds the same wrong outcomes. It has one member, so not by the same steps.
 At first it missed the third, since its phones seldom ask about a commit again. It now reads each commit's undoing from the roster, as an outbox does.
+It also seemed to catch a key that isn't marked `reused`, but its one finding there was seed 12's true bug, and went with that. So 30 more seeds reuse three keys under a standing order.
 
 Seed 47 then failed in one run of five, with a key spent ten minutes early. The fault was the model's: its clock leapt while the sweep had a batch open, and the next write took that batch's time. It now lets the sweep end first.
 
