@@ -581,3 +581,9 @@ Models that had made none of these changes judged them, by reading unless a row 
 | `strandlab faults` trusts a device only once a refusal has named it. It objects if that one is trusted already or holds less than the admin, or if a member's copy is taken unasked. The simulator trusts nobody | Since dc82b16c both trusted all. `TestARecoveryAsksBeforeItAdoptsAMembersReplica` is added, and objects to a recovery that trusts all. `TestRecoveryAdoptsTheBestReplica` objects to one that trusts none | not yet judged |
 | Both choose by default. In half the runs that keep the old history, the recovered one first removes a voter. Only a refusal that names just that one is answered with `Readmit`, and the choice must give it | Since ce046e75 both readmitted all. The new draws change what follows them in each seed. The simulator's seed 10 caught the new plant `choice-readmits` | not yet judged |
 | `TestStorageIsTakenFromAStrandWithAHistoryOnlyAsItWasChecked` makes its digests from an outline | The digest now says who leaves. Its steps and outcomes are the same | not yet judged |
+
+### Found by whole runs of the checks
+
+| Change | Why, and what replaces it | Verdict |
+|---|---|---|
+| The API's `TestOutbox` demands that a repeat under a key gets the first commit's position, where it demanded the same id | A repeat is merged only with an entry that has no verdict, so the old line failed whenever the commit came first. The balance must still change once | Not yet judged |

@@ -66,11 +66,14 @@ func TestOutbox(t *testing.T) {
 	pay := client.Transaction{SQL: "UPDATE accounts SET balance = balance - length(?)", Args: []any{[]byte{1, 2}}, Key: "k"}
 	paid, declined := must(bank.Queue(ctx, pay)), must(bank.Queue(ctx, client.Transaction{SQL: overdraft}))
 	late := must(bank.Queue(ctx, client.Transaction{SQL: debit, Expires: time.Now().Add(-time.Hour)}))
-	equal(t, must(bank.Queue(ctx, pay)), paid)
+	repeat := must(bank.Queue(ctx, pay)) // which is the same entry only if that has no verdict yet
 	equal(t, must(bank.Await(ctx, late)).State, strandline.Rejected)
 	equal(t, must(bank.Await(ctx, declined)).Code, failure.Rejected)
 	write := must(bank.Await(ctx, paid))
 	equal(t, write.State, strandline.Committed)
+	repeated := must(bank.Await(ctx, repeat))
+	equal(t, repeated.State, strandline.Committed)
+	equal(t, repeated.Position, write.Position)
 	equal(t, write.Statements, []jsonapi.Statement{{SQL: pay.SQL, Args: pay.Args}})
 	d.wantBalances(t, 98, 98)
 
