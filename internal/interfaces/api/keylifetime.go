@@ -8,6 +8,18 @@ import (
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 )
 
+func keyRoutes() map[string]handler {
+	const strand = strandRoute
+	return map[string]handler{
+		"POST" + strand + "/withdraw":    with(withdraw),
+		"GET" + strand + "/key-lifetime": keyLifetime,
+		"PUT" + strand + "/key-lifetime": with(setKeyLifetime),
+		"GET" + strand + "/forget-keys":  forgetsKeys,
+		"PUT" + strand + "/forget-keys":  with(keepForgettingKeys),
+		"POST" + strand + "/forget-keys": with(forgetKeys),
+	}
+}
+
 func keyLifetime(ctx context.Context, c call) (any, error) {
 	opts, err := readOptions(jsonapi.Level(c.URL.Query().Get("read")))
 	if err != nil {

@@ -60,13 +60,6 @@ func (s *Server) jsonRoutes() map[string]handler {
 		"POST" + strand + "/histories": histories,
 		"POST" + strand + "/choose":    with(choose),
 
-		"POST" + strand + "/withdraw":    with(withdraw),
-		"GET" + strand + "/key-lifetime": keyLifetime,
-		"PUT" + strand + "/key-lifetime": with(setKeyLifetime),
-		"GET" + strand + "/forget-keys":  forgetsKeys,
-		"PUT" + strand + "/forget-keys":  with(keepForgettingKeys),
-		"POST" + strand + "/forget-keys": with(forgetKeys),
-
 		"POST /v1/migrate":                  with(s.migrateAll),
 		"POST" + strand + "/migrate":        with(migrate),
 		"GET" + strand + "/migration-key":   migrationKey,
@@ -102,6 +95,7 @@ func (s *Server) jsonRoutes() map[string]handler {
 
 		"/": unknownRoute,
 	}
+	maps.Copy(routes, keyRoutes())
 	maps.Copy(routes, s.historyRoutes())
 	maps.Copy(routes, s.poolRoutes())
 	return routes
