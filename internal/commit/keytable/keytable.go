@@ -151,8 +151,12 @@ func (slot *Slot) Entry(s programs.System) (Entry, error) {
 	return r.entry(s)
 }
 
+func (r *record) withoutOutcome() Entry {
+	return Entry{Digest: r.digest, Position: r.numbers[position], Expiry: time.Unix(int64(r.numbers[expiry]), 0)}
+}
+
 func (r *record) entry(s programs.System) (e Entry, err error) {
-	e = Entry{Digest: r.digest, Position: r.numbers[position], Expiry: time.Unix(int64(r.numbers[expiry]), 0)}
+	e = r.withoutOutcome()
 	if r.form.isLarge() {
 		large, err := queryOne(s, selectLarge, r.largeName())
 		e.Outcome = large.data

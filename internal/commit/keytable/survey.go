@@ -20,9 +20,9 @@ func Bytes(s programs.System) (int64, error) {
 	return total, nil
 }
 
-// Sample calls visit with the entries of at most so many pages, from all over the table, but for large ones.
-// It reports whether those pages have any key.
-func Sample(s programs.System, most int64, visit func(Entry)) (hasKeys bool, _ error) {
+// Sample calls visit with the entries of at most so many pages, from all over the table, and reports whether those were all.
+// A large outcome is not read, and so is nil.
+func Sample(s programs.System, most int64, visit func(Entry)) (isWhole bool, _ error) {
 	const stride = 2654435761 // a prime, so that a small table is read whole
 	seen := map[int64]bool{}
 	for i := range most {
@@ -36,17 +36,17 @@ func Sample(s programs.System, most int64, visit func(Entry)) (hasKeys bool, _ e
 		if err != nil {
 			return false, err
 		}
-		seen[at.id], hasKeys = true, hasKeys || len(records) > 0
+		seen[at.id] = true
 		for _, r := range records {
-			if r.form.isLarge() {
-				continue
-			}
-			e, err := r.entry(s)
-			if err != nil {
-				return false, err
+			e := r.withoutOutcome()
+			if !r.form.isLarge() {
+				if e, err = r.entry(s); err != nil {
+					return false, err
+				}
 			}
 			visit(e)
 		}
 	}
-	return hasKeys, nil
+	beyond, err := s.Query(`SELECT 1 FROM strand_private_key_pages WHERE id > 0 LIMIT 1 OFFSET ?`, int64(len(seen)))
+	return len(beyond) == 0, err
 }

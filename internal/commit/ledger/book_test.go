@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -79,7 +80,9 @@ func (d *desk) commit(member string, tx *wire.Transaction, position uint64) {
 // store commits a key as levels 2 and 3 did, which dropped keys so long after their expiry.
 func (d *desk) store(member, key string, e keytable.Entry, patience time.Duration) {
 	d.Rest()
-	e.Outcome = wire.Marshal(new(wire.KeyOutcome))
+	if e.Outcome == nil {
+		e.Outcome = wire.Marshal(new(wire.KeyOutcome))
+	}
 	d.do(func(s programs.System) error {
 		slot, err := keytable.Find(s, member, key)
 		if err != nil {
@@ -145,10 +148,11 @@ func TestTheUpgradeRefusesOnlyWhatItMust(t *testing.T) {
 		days, keyedDays int
 		horizon         uint64
 	}{
-		"a young strand":            {days: 29, keyedDays: 29},
-		"one that has had no key":   {days: 100},
-		"one that uses keys daily":  {days: 100, keyedDays: 100, horizon: 72},
-		"one that has not for long": {days: 100, keyedDays: 50, horizon: 101},
+		"a young strand":               {days: 29, keyedDays: 29},
+		"one that has had no key":      {days: 100},
+		"one that uses keys daily":     {days: 100, keyedDays: 100, horizon: 72},
+		"one that has not for long":    {days: 100, keyedDays: 80, horizon: 52},
+		"one that did only when young": {days: 100, keyedDays: 20},
 	} {
 		d := newDesk(t)
 		d.migrate()
@@ -162,5 +166,76 @@ func TestTheUpgradeRefusesOnlyWhatItMust(t *testing.T) {
 		if got := d.Forgettings.Horizon().Position; got > c.horizon || got+1 < c.horizon { // expiries are rounded
 			t.Errorf("%s has its horizon at %d, and not %d", name, got, c.horizon)
 		}
+	}
+}
+
+// Each seed lives through some of the levels below 4, which dropped keys in three ways. A repeat is then made after each position
+// at which its key was live.
+func TestNoRepeatOutlivesItsKeyUnnoticedAtTheUpgrade(t *testing.T) {
+	type use struct {
+		position uint64
+		at       time.Time
+	}
+	for seed := range uint64(150) {
+		d, random := newDesk(t), rand.New(rand.NewPCG(seed, 0))
+		founded, pace := d.Now, []time.Duration{life / 40, life / 8, life / 2}[random.IntN(3)]
+		var uses []use
+		pass := func(most time.Duration) {
+			d.Now = d.Now.Add(time.Duration(random.Int64N(int64(most)))).Truncate(time.Second)
+		}
+		use := func() (key string, position uint64) {
+			pass([]time.Duration{pace, pace, pace, life}[random.IntN(4)])
+			uses = append(uses, use{uint64(len(uses) + 1), d.Now})
+			return fmt.Sprint(len(uses)), uint64(len(uses))
+		}
+		for range random.IntN(4) {
+			key, position := use()
+			d.insertOldRow("ada", key, 3, &wire.KeyOutcome{Position: position, Placed: true})
+		}
+		d.migrate()
+		for n, atLevel2 := 0, random.IntN(2)*random.IntN(12); n < 1+int(seed%16); n++ {
+			key, e, patience := fmt.Sprint("rejected ", n), keytable.Entry{Digest: 1<<40 + 1}, life
+			if random.IntN(4) == 0 {
+				pass(pace)
+				e.Outcome = wire.Marshal(&wire.KeyOutcome{Failure: rejected("no").GetFailure()})
+			} else {
+				key, e.Position = use()
+			}
+			if n < atLevel2 {
+				e.Digest, patience = 1, 0
+			}
+			d.store("ada", key, e, patience)
+			d.do(func(s programs.System) error {
+				return s.Exec(`DELETE FROM strand_private_keys WHERE at < ?`, d.Now.Add(-life).Unix())
+			})
+		}
+		pass([]time.Duration{time.Hour, 3 * life}[random.IntN(2)])
+		d.inherit(founded, uint64(len(uses)+1))
+		for i, first := range uses {
+			for _, heard := range uses[i:] {
+				repeat := &wire.Transaction{Key: fmt.Sprint(first.position), Program: []byte{1}}
+				if heard.at.Sub(first.at) < life && Decide(d.facts("ada", repeat, heard.position)).Action == Run {
+					t.Fatalf("seed %d: with %v, a repeat of %v runs that was made after %v", seed, d.Forgettings, first, heard)
+				}
+			}
+		}
+	}
+}
+
+const faultIsGone = "the fault is gone: have this test demand that, and take the fault out of the manual"
+
+// This test is expected to fail: it passes only for as long as the fault is there. See "What is left" in journal/ledger.md.
+func TestARepeatPaysOnceThoughTheUpgradeCutsItsOldBacklogInTwo(t *testing.T) {
+	d := newDesk(t)
+	d.migrate()
+	founded := d.Now
+	d.store("ada", "rent", keytable.Entry{Digest: 1<<40 + 1, Position: 7}, life)
+	d.Now = d.Now.Add(3 * life)
+	d.store("ada", "the first of the backlog", keytable.Entry{Digest: 1<<40 + 1, Position: 8}, life)
+	d.inherit(founded, 9)
+	repeat := &wire.Transaction{Key: "rent", Program: []byte{1}, UnknownFrom: 9}
+	madeAfter, _ := Queue{LatestCommit: 8, NextMadeAfter: Present, Position: 9}.Place(repeat, true, d.Forgettings.Horizon())
+	if Decide(d.facts("ada", repeat, madeAfter)).Action != Run {
+		t.Error(faultIsGone)
 	}
 }
