@@ -129,6 +129,8 @@ func (w *world) judge(a *attempt, v *wire.Verdict, ownWord bool) {
 	case f.Why() == wire.Reason_REASON_KEY_COMMITTED:
 		if r := at(f.GetCommittedAt()); r == nil || w.now().Before(r.liveUntil) {
 			w.fail("a key is wrongly called spent", "%+v: %v", *a, f)
+		} else if !w.hasWaived && !v.GetMaybeUndone() && slices.Contains(w.present, r) != (v.GetUndoneBy() == 0) {
+			w.fail("a commit's undoing is told wrongly", "%+v: %v", *a, v)
 		}
 	case hasRun && !w.hasWaived, hasRun && !f.Is(failure.Spent) && !f.Is(failure.Invalid) && !a.keyed, wasPaid && !hasRun && !ownWord:
 		w.fail("a payment that stands is called rejected", "%+v: %v", *a, f)

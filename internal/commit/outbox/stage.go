@@ -160,7 +160,7 @@ var errUndoneBehind = failure.New(failure.Rejected, "a restore had undone it, or
 func verdictToKeep(w *wire.QueuedWrite, v *wire.Verdict) *wire.Verdict {
 	unrun := !w.GetTransaction().GetCancel() && v.GetFailure().Why() == wire.Reason_REASON_CANCELLED
 	switch earlier := w.GetVerdict(); {
-	case earlier != nil && protocol.Upholds(v, earlier):
+	case earlier != nil && protocol.Upholds(v, earlier) && !v.GetFailure().Is(failure.Spent): // which may name another history's restore
 		return earlier
 	case earlier.GetFailure() != nil && firstCommit(w) == 0 && v.GetFailure().Is(failure.MaybeUndone): // no file holds what never ran
 		return earlier

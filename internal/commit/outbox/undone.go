@@ -14,27 +14,35 @@ import (
 // show is describe, with what restores have done since.
 func (o *Outbox) show(w *wire.QueuedWrite) Write {
 	write := describe(w)
-	if write.State != Committed || w.GetChangesMembers() {
+	position := commitOf(w.GetVerdict())
+	if write.State != Committed && (write.State != Spent || position == 0) || w.GetChangesMembers() {
 		return write
 	}
-	undoing := o.undoing(w)
-	switch write.Reason = undoing.Err(write.Position); {
-	case undoing.Unsure:
-		write.State = MaybeUndone
+	switch undoing := o.undoing(w); {
 	case undoing.By != 0:
-		write.State = Undone
-	case w.GetVerdict().GetFailedPart() != nil:
+		if write.State, write.Position, write.Reason = Undone, position, undoing.Err(position); undoing.Unsure {
+			write.State = MaybeUndone
+		}
+	case write.State == Committed && w.GetVerdict().GetFailedPart() != nil:
 		part := w.GetVerdict().GetFailedPart()
 		write.Reason = failure.New(failure.Code(part.GetCode()), "only a part of the request committed, since a statement failed: %s", part.GetMessage())
 	}
 	return write
 }
 
+// commitOf returns the position of a verdict's commit, or of the one that has spent its key.
+func commitOf(v *wire.Verdict) uint64 {
+	if v.GetFailure() != nil {
+		return v.GetFailure().GetCommittedAt()
+	}
+	return v.GetPosition()
+}
+
 // undoing returns what has become of an entry's commit.
 func (o *Outbox) undoing(w *wire.QueuedWrite) roster.Undoing {
 	v := w.GetVerdict()
 	if known := o.restores(); known.Latest() >= v.GetUndoneBy() {
-		return known.Undoing(v.GetPosition())
+		return known.Undoing(commitOf(v))
 	}
 	return roster.Undoing{By: v.GetUndoneBy(), Unsure: v.GetMaybeUndone()} // the leader knew more than this device does yet
 }

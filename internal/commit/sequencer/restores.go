@@ -209,15 +209,17 @@ func (s *stillness) note(j *job, verdict *wire.Verdict) {
 
 // markUndone has the verdict of an earlier commit say what a restore has done to it. A change of members is never undone.
 func (h *head) markUndone(j *job, v *wire.Verdict) {
-	restores := h.roster.Restores
+	restores, first := h.roster.Restores, v.GetFailure().GetCommittedAt()
 	switch {
 	case len(restores) == 0 || j.tx.GetOp() != nil || v.GetKeyIsFree():
 	case v.GetFailure() == nil:
 		if undoing := restores.Undoing(v.GetPosition()); undoing.By != 0 {
 			v.UndoneBy, v.MaybeUndone, v.Results, v.ResultsLost = undoing.By, undoing.Unsure, nil, false
 		}
-	case v.GetFailure().Is(failure.Invalid) && v.GetFailure().GetCommittedAt() != 0: // a repeat that has read the restored rows passes for another transaction
-		first := v.GetFailure().GetCommittedAt()
+	case first != 0 && v.GetFailure().Is(failure.Spent) && j.tx.GetMadeAfter() != nil: // its outbox follows the restores, as for a commit
+		undoing := restores.Undoing(first)
+		v.UndoneBy, v.MaybeUndone = undoing.By, undoing.Unsure
+	case first != 0: // the key is spent, or a repeat that has read the restored rows passes for another transaction
 		if undone := restores.Undoing(first).Err(first); undone != nil {
 			v.Failure = wire.FailureOf(undone)
 		}
