@@ -188,3 +188,21 @@ func TestARepeatedRecoverySaysWhereTheFirstWentOnFrom(t *testing.T) {
 		}
 	})
 }
+
+func TestARecoveryMakesNoLaterWriteLookOlderThanAForgetting(t *testing.T) {
+	inClub(t, func(c *club) {
+		c.apart.Clear()
+		must(c.server.ForgetKeys(c.Context()))
+		c.shows(c.admin, payments, "[[0]]")
+		c.cutOff(c.laptop)
+		c.succeeds(c.payUnder("rent"))
+		c.shows(c.ben, payments, "[[1]]")
+		address := c.recover()
+		c.follow(address)
+		c.phone.Suspend()
+		id := c.queue(strandline.Key("eggs"))
+		c.phone.Resume()
+		c.ends(id, strandline.Committed)
+		c.shows(c.admin, payments, "[[1]]")
+	})
+}

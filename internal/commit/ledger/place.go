@@ -1,21 +1,46 @@
 package ledger
 
 import (
+	"slices"
+	"time"
+
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-// Place returns [Facts.MadeAfter] for a transaction that reaches a history at a position.
-// It returns false for a queued write from below level 4, which needs [Queue.Place].
-func Place(tx *wire.Transaction, queued bool, history, position uint64) (madeAfter uint64, ok bool) {
-	switch m := tx.GetMadeAfter(); {
-	case m == nil:
+// Line is a history as far as it has got.
+type Line struct {
+	History, Position uint64
+	Forgettings       roster.Forgettings
+	// Now is the strand's time.
+	Now time.Time
+}
+
+// dateSlack is how far the strand's time, as a device has last noted it, may lag behind the last position that it has heard of.
+const dateSlack = 2 * time.Minute
+
+// Place returns [Facts.MadeAfter] for a transaction. It returns false for a queued write from below level 4, which needs [Queue.Place].
+func (l Line) Place(tx *wire.Transaction, queued bool) (madeAfter uint64, ok bool) {
+	m := tx.GetMadeAfter()
+	if m == nil {
 		return Present, !queued
-	case m.GetHistory() != history, m.GetPosition() > position: // the second is of commits that a rollback has lost
-		return 0, true
-	default:
-		return m.GetPosition(), true
 	}
+	if m.GetHistory() == l.History && m.GetPosition() <= l.Position { // a higher one is of commits that a rollback has lost
+		madeAfter = m.GetPosition()
+	}
+	// A rollback that the device hasn't noticed may have given a forgetting a position that it had heard of before.
+	// Its date then shows that. A forgetting whose own is still to come had a fast clock, and says nothing.
+	isDated := tx.GetQueuedMs() != 0 && tx.GetWaitedMs() == 0
+	heardBy := time.UnixMilli(tx.GetQueuedMs()).Add(dateSlack).Unix()
+	for _, f := range slices.Backward(l.Forgettings) {
+		switch {
+		case slices.Contains(m.GetForgettings(), f.Mark()):
+			return max(madeAfter, f.Position), true
+		case isDated && f.Position != 0 && heardBy < f.SpentBy && f.SpentBy <= l.Now.Unix():
+			madeAfter = min(madeAfter, f.Position-1)
+		}
+	}
+	return madeAfter, true
 }
 
 // Queue is what the leader remembers of the outbox of a device below level 4.
@@ -31,7 +56,7 @@ type Queue struct {
 	Forked, Position uint64
 }
 
-// Place is [Place] for that device's next write. isLast says that it had no other when it sent this one, and next is the new NextMadeAfter.
+// Place is [Line.Place] for that device's next write. isLast says that it had no other when it sent this one, and next is the new NextMadeAfter.
 func (q Queue) Place(tx *wire.Transaction, isLast bool, horizon roster.Forgetting) (madeAfter, next uint64) {
 	if tx.GetUnknownFrom() == 0 { // a cancellation gives no position
 		return q.NextMadeAfter, q.NextMadeAfter

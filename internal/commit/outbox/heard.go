@@ -58,7 +58,7 @@ func (o *Outbox) Heard(position uint64) {
 	}
 }
 
-// forgetHeard drops the positions that may be of another history.
+// forgetHeard drops the positions that a rollback may have taken.
 func (o *Outbox) forgetHeard(after uint64) {
 	o.heard.position.Store(min(o.heard.position.Load(), after))
 	o.heard.inRun.Store(false)

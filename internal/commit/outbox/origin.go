@@ -18,8 +18,12 @@ func (o *Outbox) noteOrigin(tx *wire.Transaction) {
 	if o.Known != nil {
 		tx.MadeAfter.Position = max(tx.GetMadeAfter().GetPosition(), o.Known())
 	}
-	if tx.GetKey() != "" {
-		tx.QueuedMs = o.heardTime()
+	if tx.GetKey() == "" {
+		return
+	}
+	tx.QueuedMs = o.heardTime()
+	if r := o.roster(); r != nil {
+		tx.MadeAfter.Forgettings = r.Forgettings.Marks()
 	}
 }
 
@@ -41,9 +45,14 @@ func (m Move) place(at *wire.Moment) *wire.Moment {
 	case m.Entered:
 		return at
 	case m.Left:
-		return &wire.Moment{History: m.Entered, Position: min(at.GetPosition(), m.Shared)}
+		return lowered(at, m.Entered, m.Shared)
 	}
-	return &wire.Moment{History: m.Entered, Position: min(at.GetPosition(), m.Holds(at.GetHistory()))}
+	return lowered(at, m.Entered, m.Holds(at.GetHistory()))
+}
+
+// lowered returns a moment of a history that is no later than a position. Forgettings are known by their marks in any history.
+func lowered(at *wire.Moment, history, most uint64) *wire.Moment {
+	return &wire.Moment{History: history, Position: min(at.GetPosition(), most), Forgettings: at.GetForgettings()}
 }
 
 // author returns the member who queues a write now, or "" if that is not sure: a replica that is catching up may still show

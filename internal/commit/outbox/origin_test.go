@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/network/wire"
 )
@@ -122,4 +124,21 @@ func TestNoClockOfTheDevicesMakesAWriteLookYounger(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADoubtIsNotAmendedByARepeatOnAHistoryThatWasLeft(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r, tx := newTraveller(t), &wire.Transaction{Key: "rent", Program: []byte("pay")}
+		id, err := r.Settle(t.Context(), ID{7, 1}, tx)
+		noError(t, err)
+		r.NoteVerdict(t.Context(), tx, &wire.Verdict{Position: 50})
+		r.move(2, 40, func() {})
+		ordinals, m, err := r.oldest(&r.doubts, func() {})
+		noError(t, err)
+		unrun := &wire.Verdict{Failure: wire.FailureOf(failure.New(failure.NoQuorum, "it never will"))}
+		noError(t, r.record(&r.doubts, ordinals, m, []courier.Answer{{Verdict: unrun}}))
+		if w, err := r.Get(id); w.State != Rejected || err != nil {
+			t.Errorf("the doubt is %+v, %v", w, err)
+		}
+	})
 }

@@ -25,7 +25,10 @@ func (o *Outbox) recheck(after uint64, reused bool) (resume func(), err error) {
 	o.writing.Lock()
 	defer o.writing.Unlock()
 	o.held++
-	o.forgetHeard(after)
+	if reused {
+		o.forgetHeard(after)
+	}
+	o.repeats.forgetOutcomes()
 	o.outdated = true
 	o.recall()
 	resume = func() {
@@ -43,7 +46,7 @@ func (o *Outbox) recheck(after uint64, reused bool) (resume func(), err error) {
 	err = o.each(func(ordinal uint64, w *wire.QueuedWrite) {
 		v, changed := w.GetVerdict(), o.noteLeaving(w, after)
 		if reused && o.madeAfter(w).GetPosition() > after {
-			w.Transaction.MadeAfter, changed = &wire.Moment{History: o.history(), Position: after}, true
+			w.Transaction.MadeAfter, changed = lowered(o.madeAfter(w), o.history(), after), true
 		}
 		if !awaitsVerdict(w) && (v.GetFailure() != nil || max(v.GetPosition(), v.GetUndoneBy()) > after || v.GetPosition() == 0) {
 			advance(w, event{cause: historyLeft})

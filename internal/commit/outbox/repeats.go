@@ -54,6 +54,17 @@ func (r *repeats) forget(w *wire.QueuedWrite) {
 	}
 }
 
+// forgetOutcomes drops those of a history that is being left. Each doubt then finds its key's on the next.
+func (r *repeats) forgetOutcomes() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, attempts := range r.byKey {
+		for _, a := range attempts {
+			a.outcome = nil
+		}
+	}
+}
+
 // noteCommit returns the doubts to which a transaction's commit, or the one that has spent its key, gives an outcome.
 func (r *repeats) noteCommit(tx *wire.Transaction, v *wire.Verdict) (doubts []ID) {
 	r.mu.Lock()
@@ -61,7 +72,7 @@ func (r *repeats) noteCommit(tx *wire.Transaction, v *wire.Verdict) (doubts []ID
 	for id, a := range r.byKey[tx.GetKey()] {
 		a.outcome = &wire.Verdict{Position: v.GetPosition(), OfKey: true, FailedPart: v.GetFailedPart(), UndoneBy: v.GetUndoneBy(), MaybeUndone: v.GetMaybeUndone()}
 		if v.GetFailure() != nil {
-			a.outcome = &wire.Verdict{Failure: v.GetFailure()}
+			a.outcome = &wire.Verdict{Failure: v.GetFailure(), UndoneBy: v.GetUndoneBy(), MaybeUndone: v.GetMaybeUndone()}
 		} else if a.digest != cancellationOf(&wire.QueuedWrite{Transaction: tx}).GetDigest() {
 			a.outcome = &wire.Verdict{Failure: wire.FailureOf(failure.KeyUsed(true, v.GetPosition()))}
 		}

@@ -108,13 +108,15 @@ func (o *Outbox) LeaveHistory(m Move) error {
 	}
 	o.latestCommit, o.outlived = max(min(o.latestCommit, last), regained), min(o.outlived, last)
 	batch.Set(storeKey(o.Strand, ofLatestCommit), binary.AppendUvarint(nil, o.latestCommit))
-	batch.Set(storeKey(o.Strand, ofHeard), binary.AppendUvarint(nil, min(o.heard.position.Load(), last)))
+	batch.Set(storeKey(o.Strand, ofHeard), binary.AppendUvarint(nil, m.Shared))
 	traces := o.revise(batch)
 	traces.move(m)
 	if err := batch.Commit(true); err != nil {
 		return err
 	}
 	traces.show()
+	o.heard.position.Store(m.Shared) // the device knows no other position there until it has asked, or copied the strand afresh
+	o.heard.inRun.Store(false)
 	if o.held > 0 {
 		o.moving = &m
 	}

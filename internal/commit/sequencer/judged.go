@@ -30,7 +30,9 @@ func (v *Verdicts) Cover(w *wire.QueuedWrite) (bool, error) {
 	if tx.GetSequence() <= s.GetHighest() { // queued writes are judged in order
 		return true, nil
 	}
-	facts := ledger.Facts{Write: ledger.WriteOf(tx, true), MadeAfter: tx.GetMadeAfter().GetPosition()}
+	facts := ledger.Facts{Write: ledger.WriteOf(tx, true)}
+	line := ledger.Line{History: tx.GetMadeAfter().GetHistory(), Position: ledger.Present, Forgettings: v.roster.Forgettings, Now: v.env.Now}
+	facts.MadeAfter, _ = line.Place(tx, true)
 	err = v.memory.writer.System(func(s programs.System) error {
 		book, err := ledger.OpenBook(s) // the leader may have yet to raise this state's level
 		if err != nil {

@@ -43,8 +43,9 @@ func (h *head) gather(j *job, member string) (f ledger.Facts, err error) {
 	if f.Write = ledger.WriteOf(j.tx, j.submit.GetOrdered()); j.cancelled && f.Kind == ledger.Attempt {
 		f.Kind = ledger.Cancellation
 	}
+	line := ledger.Line{History: h.Replica.State().History(), Position: h.position, Forgettings: h.roster.Forgettings, Now: h.open.now}
 	var isPlaced bool
-	if f.MadeAfter, isPlaced = ledger.Place(j.tx, j.submit.GetOrdered(), h.Replica.State().History(), h.position); !isPlaced {
+	if f.MadeAfter, isPlaced = line.Place(j.tx, j.submit.GetOrdered()); !isPlaced {
 		if f.MadeAfter, err = h.placeInOldQueue(j); err != nil {
 			return f, err
 		}

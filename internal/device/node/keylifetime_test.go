@@ -119,3 +119,23 @@ func TestARepeatPaysNothingAfterARecoveryFromAPhone(t *testing.T) {
 		phone.wantCount(strand.Fresh, 1)
 	})
 }
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/ledger.md.
+func TestSpentKeysLoseTheirResultsThoughNoNewKeyFollows(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		const secrets = "SELECT count(*) FROM strand_private_key_pages WHERE instr(data, CAST('secret' AS BLOB))"
+		admin := c.devices[0]
+		c.must(admin.op(roster.SetKeyLifetime(time.Hour)))
+		_, err := admin.execUnder("k", increment+" RETURNING 'secret'")
+		c.must(err)
+		time.Sleep(3 * time.Hour)
+		admin.mustExec(increment)
+		if time.Sleep(time.Minute); admin.value(secrets) == int64(0) {
+			c.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+		}
+		c.must(admin.op(roster.ForgetKeys()))
+		if time.Sleep(time.Minute); admin.value(secrets) != int64(0) {
+			c.Error("the results outlast a forgetting")
+		}
+	})
+}

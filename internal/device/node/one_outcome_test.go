@@ -41,6 +41,9 @@ func TestAQueuedWriteThatOutwaitsItsKeyIsNotRunAsNew(t *testing.T) {
 		"a live key":                     {key: "used", away: life / 2, kept: outbox.Committed, forgotten: outbox.Committed},
 		"a live withdrawal":              {key: "used", withdrawn: true, away: life / 2, kept: outbox.Rejected, forgotten: outbox.Spent},
 		"live, and its clock is fast":    {key: "used", away: life / 2, before: 2 * life, after: 2 * life, kept: outbox.Committed, forgotten: outbox.Committed},
+		"live, and keys now last longer": {key: "used", lengthens: true, away: life / 2, kept: outbox.Committed, forgotten: outbox.Committed},
+		"live, and its clock stands":     {key: "used", away: life / 2, after: -life / 2, kept: outbox.Committed, forgotten: outbox.Committed},
+		"live, and its clock goes back":  {key: "used", away: life / 2, before: 2 * life, kept: outbox.Committed, forgotten: outbox.Committed},
 		"no key":                         {away: 3 * life, kept: outbox.Committed, forgotten: outbox.Committed},
 	} {
 		for forgets, want := range map[bool]outbox.State{false: way.kept, true: way.forgotten} {

@@ -745,9 +745,11 @@ func (x *Failure) GetCommittedAt() uint64 {
 
 // Moment is a position in one history.
 type Moment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	History       uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
-	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	History  uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	Position uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The marks of some forgettings of keys that had committed too. Unlike a position, a mark is never given out twice.
+	Forgettings   []uint64 `protobuf:"fixed64,3,rep,packed,name=forgettings,proto3" json:"forgettings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -794,6 +796,13 @@ func (x *Moment) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *Moment) GetForgettings() []uint64 {
+	if x != nil {
+		return x.Forgettings
+	}
+	return nil
 }
 
 // Council is one set of voting devices, signed by a majority of the set before it.
@@ -5195,10 +5204,11 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x12!\n" +
 	"\fovertaken_at\x18\x0f \x01(\x04R\vovertakenAt\x12/\n" +
 	"\x06reason\x18\x06 \x01(\x0e2\x17.strandline.wire.ReasonR\x06reason\x12!\n" +
-	"\fcommitted_at\x18\a \x01(\x04R\vcommittedAt\">\n" +
+	"\fcommitted_at\x18\a \x01(\x04R\vcommittedAt\"`\n" +
 	"\x06Moment\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xe0\x02\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12 \n" +
+	"\vforgettings\x18\x03 \x03(\x06R\vforgettings\"\xe0\x02\n" +
 	"\aCouncil\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +

@@ -1,8 +1,11 @@
 package roster
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -15,6 +18,11 @@ type Forgetting struct {
 	Position uint64
 	// SpentBy is by the strand's clock, in Unix seconds.
 	SpentBy int64
+}
+
+// Mark tells it from any other, in any history, and from one that has its position after a rollback.
+func (f Forgetting) Mark() uint64 {
+	return xxh3.Hash(binary.AppendVarint(binary.AppendUvarint(nil, f.Position), f.SpentBy))
 }
 
 // Forgettings are in order. The first is the horizon: the keys that it freed may be gone. Those that later ones freed are
@@ -31,6 +39,15 @@ func (f Forgettings) Horizon() Forgetting {
 
 // Latest returns the forgetting that holds for a write which is made now.
 func (f Forgettings) Latest() Forgetting { return f[max(len(f)-1, 0):].Horizon() }
+
+// Marks returns those of the horizon and the latest. A strand that has since gone back a little still has the first,
+// and one that has gone on the second.
+func (f Forgettings) Marks() []uint64 {
+	if len(f) == 0 {
+		return nil
+	}
+	return slices.Compact([]uint64{f.Horizon().Mark(), f.Latest().Mark()})
+}
 
 // At returns the forgetting that holds for a write which was made after a position, or false if that is before the horizon.
 func (f Forgettings) At(position uint64) (_ Forgetting, ok bool) {
