@@ -465,16 +465,16 @@ Models that had made none of these changes judged them, by reading unless a row 
 
 | Change | Verdict |
 |---|---|
-| `TestTheLatestDismissedCommitsOutlastRestarts` dismisses 298 writes for 266, and demands 288 entries that count all 298. It demanded 256, with the rest dropped, which was the bug | not yet judged |
-| `TestAwaitingADismissedWriteSparesThoseThatARecoveryHasLost` deletes the dismissed write's trace. A write that is listed again now stays `maybe_undone` and asks nobody, so only one with no trace still sends the cancellation that the test is about. Its faults and assertions are the same | not yet judged |
-| Deleted with the reckoning that they tested: `TestNoWrongClockShortensAKeyedWritesWait`, `TestAWriteIsSentWithADateThatNoDelayChanges`, `TestAWriteThatWaitsInAPausedMachineGrowsOld`, and the expected failure `TestAWriteThatIsQueuedAfterARebootGrowsOldInAPausedMachine`. The outbox reads no uptime now. `TestAWritesPositionIsNeverRaised` demands what a level-4 leader goes by, and `TestNoClockOfTheDevicesMakesAWriteLookYounger` the date for an older one | not yet judged |
-| `TestAnEntryAnswersForItsKeyOnlyWhileTheStrandWould` becomes `TestAWriteIsMergedOnlyWithAnEntryThatHasNoVerdict`. Its case of a young committed entry now demands a new entry, by the new rule. The cases of former members stay, and one of an automatic key is new | not yet judged |
-| `TestAnExpiredKeyIsFreeThoughNothingHasSweptItAway` becomes `TestNothingRunsUnderASpentKeyUntilItIsForgotten`. It demanded that an expired key be free, which the new rule forbids. Its four ways, and six more, now demand `spent` with the first commit's position, and then a second payment once the key is forgotten | not yet judged |
-| `TestARepeatThatIsQueuedLateInItsKeysLifePaysOnce` demands `spent` with the first commit's position, where it demanded `committed`, and still one payment. It and `TestAPhoneThatHasOnlyWatchedForLongCanQueueOffline` run with and without a standing order to forget | not yet judged |
-| `TestAnEarlierReleasesRepeatPaysOnceThoughItsClockWasFast` is no longer expected to fail. It demands one payment, with and without the order, and its entry also loses its positions | not yet judged |
-| `TestAQueuedRepeatPaysOnceThoughTheClockWasFastOnlyOffline`, `TestAPhoneThatOnlyReadsMayQueueAKeyedWriteBetweenReboots` and `TestAPhoneThatOnlyWatchesMayQueueAKeyedWriteBetweenReboots` give the standing order, since without it no key would be dropped. Nothing else changes | not yet judged |
-| `TestEachShorterLifeOfKeysEndsWithItsOwnKeys` has its own copy of the reader, which only older leaders now have. Its cases are the same | not yet judged |
-| The browser's test of an upgrade runs from both b063cec2 and a54737ec, and adds a queued and a direct repeat | not yet judged |
+| `TestTheLatestDismissedCommitsOutlastRestarts` dismisses 298 writes for 266, and demands 288 entries that count all 298. It demanded 256, with the rest dropped, which was the bug | Stricter: it also demands the exact count |
+| `TestAwaitingADismissedWriteSparesThoseThatARecoveryHasLost` deletes the dismissed write's trace. A write that is listed again now stays `maybe_undone` and asks nobody, so only one with no trace still sends the cancellation that the test is about. Its faults and assertions are the same | As strict. Without the deletion it would no longer reach the cancellation |
+| Deleted with the reckoning that they tested: `TestNoWrongClockShortensAKeyedWritesWait`, `TestAWriteIsSentWithADateThatNoDelayChanges`, `TestAWriteThatWaitsInAPausedMachineGrowsOld`, and the expected failure `TestAWriteThatIsQueuedAfterARebootGrowsOldInAPausedMachine`. The outbox reads no uptime now. `TestAWritesPositionIsNeverRaised` demands what a level-4 leader goes by, and `TestNoClockOfTheDevicesMakesAWriteLookYounger` the date for an older one | As strict against paying twice, since no clock is left to be wrong. **Looser in one respect, and not made strict:** they demanded that a leader of level 3 run a fresh write from a device that had been offline for long. It now rejects that. Only the device's clock could tell such a write from a repeat, which was the bug. The changelog has the upgrade step, and `TestAQueuedWriteThatOutwaitsItsKeyIsNotRunAsNew` demands it of level 4 |
+| `TestAnEntryAnswersForItsKeyOnlyWhileTheStrandWould` becomes `TestAWriteIsMergedOnlyWithAnEntryThatHasNoVerdict`. Its case of a young committed entry now demands a new entry, by the new rule. The cases of former members stay, and one of an automatic key is new | As strict, by the new rule. It adds a rejected entry. `TestAQueuedMisuseOfAKeyDoesNotBarItsTrueRepeat` and the browser's upgrade count the payments of the new entry |
+| `TestAnExpiredKeyIsFreeThoughNothingHasSweptItAway` becomes `TestNothingRunsUnderASpentKeyUntilItIsForgotten`. It demanded that an expired key be free, which the new rule forbids. Its four ways, and six more, now demand `spent` with the first commit's position, and then a second payment once the key is forgotten | Stricter: ten ways for four, each with the position |
+| `TestARepeatThatIsQueuedLateInItsKeysLifePaysOnce` demands `spent` with the first commit's position, where it demanded `committed`, and still one payment. It and `TestAPhoneThatHasOnlyWatchedForLongCanQueueOffline` run with and without a standing order to forget | The first is as strict. The second was looser, since only keyed commits make the order act and it has none, so nothing could be refused. `TestAPhoneThatStaysInTouchKeepsAheadOfAStandingOrder` is its strict form |
+| `TestAnEarlierReleasesRepeatPaysOnceThoughItsClockWasFast` is no longer expected to fail. It demands one payment, with and without the order, and its entry also loses its positions | Stricter: one payment where it expected two, and it checks the state |
+| `TestAQueuedRepeatPaysOnceThoughTheClockWasFastOnlyOffline`, `TestAPhoneThatOnlyReadsMayQueueAKeyedWriteBetweenReboots` and `TestAPhoneThatOnlyWatchesMayQueueAKeyedWriteBetweenReboots` give the standing order, since without it no key would be dropped. Nothing else changes | The first is as strict. The other two were looser, as the order never acts in them. `TestAPhoneThatStaysInTouchKeepsAheadOfAStandingOrder` is their strict form, with and without a copy |
+| `TestEachShorterLifeOfKeysEndsWithItsOwnKeys` has its own copy of the reader, which only older leaders now have. Its cases are the same | Out of date: the test has since been deleted. See [the ledger](#the-ledger) |
+| The browser's test of an upgrade runs from both b063cec2 and a54737ec, and adds a queued and a direct repeat | Stricter: the same checks from two releases, and two more repeats against the same sum |
 
 ### Choices, removals and outlines
 
@@ -555,15 +555,17 @@ Models that had made none of these changes judged them, by reading unless a row 
 
 | Change | Why, and what replaces it | Verdict |
 |---|---|---|
-| `TestARepeatThatWasQueuedBeforeTheUpgradePaysOnceThoughItsKeyHasExpired` is no longer expected to fail | It demands that the repeat isn't run. It has moved to package `ledger`, as have `TestAnotherPaymentWithHalfOfTheDigestIsNoRepeat` and `TestACommitFarIntoAnOldRequestIsFound`, which demand the same as before | not yet judged |
-| `TestAWithdrawalThatMayHaveMissedAnOldCommitSaysSo` ends with `spent`, where it ended with `rejected` | Its key's life is over by then | not yet judged |
-| `TestOldRowsLastTheirTimeAndAreThenNoLongerLookedFor` becomes `TestOldRowsAreErasedAfterTheirLifeAndGoOnlyWhenForgotten` | Rows no longer go by themselves. Its first check asks the ledger, where it asked `Verdicts.Cover` | not yet judged |
-| `TestALostCommitIsDatedByItsOwnRecoveryAndTheStrandsTime` and `TestEachShorterLifeOfKeysEndsWithItsOwnKeys` are deleted | No write is dated, and there are no eras. `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue` crosses recoveries and changes of life | not yet judged |
-| `TestAQueuedWriteThatOutwaitsItsKeyIsNotRunAsNew` runs each case with and without a forgetting | A repeat after its key's life is `spent`, where it was rejected, or committed in the second life. So the six cases of that second life become three of a live key. A new key runs however long it has waited, unless keys were forgotten. Every case now counts the payments | not yet judged |
-| `TestAShorterLifeAppliesOnlyToLaterKeys`, `TestAResendThatOutlivesItsKeyPaysOnce` and `TestKeysDatedByAFastClockDoNotKeepLaterOnes` have an admin forget keys | They need a key to be free or dropped. The first also demands `spent` before that, and two that live keys outlast it | not yet judged |
-| `TestARejectedDoubtShowsAnotherDevicesRepeatButNoLaterUseOfItsKey` becomes `TestARejectedDoubtShowsItsRepeatFromAnyDeviceHoweverLate` | The same write under the same key is the doubt's repeat at any age. It also demands one payment | not yet judged |
-| `TestALostCommitIsSentAgainOnlyWhileARepeatSinceTheRecoveryWouldBeKnown` demands that the late write commits | A repeat would still be known. A third case forgets keys, and demands that it doesn't run. All count the payments | not yet judged |
-| `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue`, which is new, waits for the sweep after a forgetting | Seed 47 failed in one run of five, since [the model's clock leapt inside a batch](ledger.md#the-model). Its seeds, steps and checks are the same | not yet judged |
+| `TestARepeatThatWasQueuedBeforeTheUpgradePaysOnceThoughItsKeyHasExpired` is no longer expected to fail | It demands that the repeat isn't run. It has moved to package `ledger`, as have `TestAnotherPaymentWithHalfOfTheDigestIsNoRepeat` and `TestACommitFarIntoAnOldRequestIsFound`, which demand the same as before | The first is stricter, and also checks that the key is gone. The other two are as strict |
+| `TestAWithdrawalThatMayHaveMissedAnOldCommitSaysSo` ends with `spent`, where it ended with `rejected` | Its key's life is over by then | As strict: it demands the exact reason |
+| `TestOldRowsLastTheirTimeAndAreThenNoLongerLookedFor` becomes `TestOldRowsAreErasedAfterTheirLifeAndGoOnlyWhenForgotten` | Rows no longer go by themselves. Its first check asks the ledger, where it asked `Verdicts.Cover` | Stricter on the rows, which it counts and searches for results. It was looser in leaving `Cover` untried on such a state, which `TestAStateOfTheFirstReleasesCoversAQueuedWriteByItsKey` now does |
+| `TestALostCommitIsDatedByItsOwnRecoveryAndTheStrandsTime` and `TestEachShorterLifeOfKeysEndsWithItsOwnKeys` are deleted | No write is dated, and there are no eras. `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue` crosses recoveries and changes of life | As strict: what they tested is deleted, and a lost commit's resend is still tried late and after a forgetting |
+| `TestAQueuedWriteThatOutwaitsItsKeyIsNotRunAsNew` runs each case with and without a forgetting | A repeat after its key's life is `spent`, where it was rejected, or committed in the second life. So the six cases of that second life become three of a live key. A new key runs however long it has waited, unless keys were forgotten. Every case now counts the payments | Stricter in its counts and forgettings. It was looser in dropping a longer life and two wrong clocks while the key answers, which are back as three cases of a live key |
+| `TestAShorterLifeAppliesOnlyToLaterKeys`, `TestAResendThatOutlivesItsKeyPaysOnce` and `TestKeysDatedByAFastClockDoNotKeepLaterOnes` have an admin forget keys | They need a key to be free or dropped. The first also demands `spent` before that, and two that live keys outlast it | Stricter: each keeps its counts, and two also repeat live keys after the forgetting |
+| `TestARejectedDoubtShowsAnotherDevicesRepeatButNoLaterUseOfItsKey` becomes `TestARejectedDoubtShowsItsRepeatFromAnyDeviceHoweverLate` | The same write under the same key is the doubt's repeat at any age. It also demands one payment | As strict, by the new rule, and it now counts |
+| `TestALostCommitIsSentAgainOnlyWhileARepeatSinceTheRecoveryWouldBeKnown` demands that the late write commits | A repeat would still be known. A third case forgets keys, and demands that it doesn't run. All count the payments | Stricter: it counts, and the refusal is still demanded where it is needed |
+| `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue`, which is new, waits for the sweep after a forgetting | Seed 47 failed in one run of five, since [the model's clock leapt inside a batch](ledger.md#the-model). Its seeds, steps and checks are the same | As strict. A real clock never leaps inside a batch, and the sweep is still crossed with a crash by `TestForgettingGivesBackTheRoomOfAnIdleStrandsKeys` |
+| `TestTheUpgradeRefusesOnlyWhatItMust`, which is new, demands a horizon 30 days before the last key of a strand that has had none for long, and none for one that had keys only when young | It demanded the rise's own position, which refuses more than is needed. `TestNoRepeatOutlivesItsKeyUnnoticedAtTheUpgrade` holds every horizon to paying once | not yet judged |
+| `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue` also demands that a spent key tell whether its commit has been undone | It failed that | not yet judged |
 
 ### CI's lanes
 

@@ -94,6 +94,29 @@ It also seemed to catch a key that isn't marked `reused`, but its one finding th
 
 Seed 47 then failed in one run of five, with a key spent ten minutes early. The fault was the model's: its clock leapt while the sweep had a batch open, and the next write took that batch's time. It now lets the sweep end first.
 
+## What a second reader broke
+
+Each was found by reading, and then shown on the virtual clock or on the stored keys.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A repeat paid twice after a rollback | The strand gave a forgetting a position that the phone had heard of before | The date that the write already carried can put it before a forgetting |
+| A repeat paid twice at the upgrade | Level 3 dropped the first releases' rows at their expiry, with no second life | The horizon follows the first expiry of any later key |
+| `spent` named a commit that a restore had undone, and the manual said "you are done" | Only live keys asked about restores. The model didn't check it, and failed at once when it did | Spent keys ask too |
+| A doubt showed a repeat's commit that a recovery had lost | The repeat's outcome was kept in memory across the move | It is dropped there |
+| After a rollback, every keyed resend was `spent` | Its position became 0 | Marks of forgettings, which no rollback gives out again |
+| A phone with no copy was then refused until the strand passed its old position | What it had heard only ever rose | A refusal from below it lowers it |
+| The first keyed write after a recovery was `spent` | The move left the device with no position | It keeps the last that both histories share |
+| The upgrade refused every waiting write if no key was recent | It counted back from now | It counts back from the last key, since only storing one dropped any |
+
+Three other ways to place a write after a rollback were weighed, and none was built. Trusting the date both ways needs no marks, but lets a clock run a write. A leap at each start would make positions jump in every strand.
+Marks alone would refuse a phone with no copy whose outline is old. Marks cost up to 18 bytes for each keyed queued write, in strands that have a forgetting.
+The date has two minutes of slack, since a device notes the time only once a minute. So a rollback and a forgetting that both come within two minutes of a phone's last contact still go unseen.
+
+My first form of the last fix freed keys by the latest time at which the last key could have been stored. That frees one which was still live then. A horizon's time must be the earliest that its commit can have had.
+
+Results are erased only as keys are stored, as they were dropped before. A timer would wake idle strands, and a look at each commit would slow payments with no key, so that is left as a known issue.
+
 ## Costs
 
 On one core of a shared machine, three runs each.

@@ -20,7 +20,7 @@ The strand now keeps its keys until an admin's commit forgets them. So a write n
 
 The first draft of the rule lowered the position wherever verdicts are asked for again. But a device with no copy asks for all of them at every move, so each recovery would have made all its keyed writes `spent`, in any strand that had ever forgotten a key. A rollback now has its own call.
 
-**Cost.** After a rollback, keyed writes that are sent again end as `spent` if the strand has ever forgotten keys. For a leader of level 3 the outbox still stores one date, the strand's time as last heard. It no longer moves that on by the uptime, so until the level rises, a device that hasn't asked the voters anything for 28 days has a keyed write rejected, though it is new.
+**Cost.** After a rollback, keyed writes that were sent again at first ended as `spent` if the strand had ever forgotten keys. They now [carry marks](ledger.md#what-a-second-reader-broke). For a leader of level 3 the outbox still stores one date, the strand's time as last heard. It no longer moves that on by the uptime, so until the level rises, a device that hasn't asked the voters anything for 28 days has a keyed write rejected, though it is new.
 
 ## Stages
 
