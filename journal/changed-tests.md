@@ -565,6 +565,7 @@ Models that had made none of these changes judged them, by reading unless a row 
 | `TestALostCommitIsSentAgainOnlyWhileARepeatSinceTheRecoveryWouldBeKnown` demands that the late write commits | A repeat would still be known. A third case forgets keys, and demands that it doesn't run. All count the payments | Stricter: it counts, and the refusal is still demanded where it is needed |
 | `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue`, which is new, waits for the sweep after a forgetting | Seed 47 failed in one run of five, since [the model's clock leapt inside a batch](ledger.md#the-model). Its seeds, steps and checks are the same | As strict. A real clock never leaps inside a batch, and the sweep is still crossed with a crash by `TestForgettingGivesBackTheRoomOfAnIdleStrandsKeys` |
 | `TestTheUpgradeRefusesOnlyWhatItMust`, which is new, demands a horizon 30 days before the last key of a strand that has had none for long, and none for one that had keys only when young | It demanded the rise's own position, which refuses more than is needed. `TestNoRepeatOutlivesItsKeyUnnoticedAtTheUpgrade` holds every horizon to paying once | not yet judged |
+| `TestAnUpgradeThatCountsAsAForgettingIsACommitOfTheHistory` and `TestKeyedWritesOfEveryReleaseCountOnce`, which are new, demand that a waiting write with a new key commit if no key has been stored that could have dropped another | They demanded a refusal that isn't needed. Each keeps that refusal and its counts in a case that needs it: a late withdrawal in the first, and a forgetting in the second | not yet judged |
 | `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue` also demands that a spent key tell whether its commit has been undone | It failed that | not yet judged |
 
 ### CI's lanes

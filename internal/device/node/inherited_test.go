@@ -1,10 +1,12 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/device/node"
@@ -14,8 +16,12 @@ import (
 )
 
 func TestAnUpgradeThatCountsAsAForgettingIsACommitOfTheHistory(t *testing.T) {
-	for _, age := range []time.Duration{time.Minute, 2 * time.Hour} {
-		t.Run(fmt.Sprint(age), func(t *testing.T) {
+	for _, way := range []struct {
+		age time.Duration
+		// Only a key that is stored late can have dropped another. A withdrawal's has no position to stand for that.
+		withdraws bool
+	}{{time.Minute, true}, {2 * time.Hour, true}, {2 * time.Hour, false}} {
+		t.Run(fmt.Sprint(way), func(t *testing.T) {
 			run(t, 1, 0, func(c *cluster) {
 				c.devices[0].stop()
 				c.devices = nil
@@ -34,11 +40,15 @@ func TestAnUpgradeThatCountsAsAForgettingIsACommitOfTheHistory(t *testing.T) {
 				c.isolate(phone)
 				early, err := phone.queueWithin("early", increment)
 				c.must(err)
-				time.Sleep(age)
+				if time.Sleep(way.age); way.withdraws {
+					if _, err := admin.strand().Submit(c.Context(), strand.Request{Key: "withdrawn"}); !errors.Is(err, failure.Rejected) {
+						c.Fatal("the withdrawal gave", err)
+					}
+				}
 				admin.install(level.Ledger)
 				c.net.SetFate(healthy)
 				want, position := outbox.Spent, last.Position+1
-				if age < time.Hour { // so it can have dropped no key
+				if way.age < time.Hour || !way.withdraws { // so it can have dropped no key
 					want, paid = outbox.Committed, paid+1
 				}
 				phone.wantOutcome(early, want)

@@ -20,8 +20,13 @@ var keyedRoles = []string{"leader", "follower-1", "follower-2", "phone", "no-cop
 // return, at once or when their keys' lives are long over. Add a fixture whenever a format changes, and never rewrite one.
 func TestKeyedWritesOfEveryReleaseCountOnce(t *testing.T) {
 	const long = 3 * roster.DefaultKeyLifetime
-	for _, after := range [][2]time.Duration{{0, 0}, {0, long}, {long, long}} {
-		testFixtures(t, "testdata/keyed", 3, 1, (*cluster).writeKeyedFixture, func(c *cluster, file string) { c.checkKeyedFixture(file, after[0], after[1]) })
+	for _, way := range []struct {
+		upgraded, later time.Duration
+		forgets         bool
+	}{{0, 0, false}, {0, long, false}, {long, long, false}, {long, long, true}} {
+		testFixtures(t, "testdata/keyed", 3, 1, (*cluster).writeKeyedFixture, func(c *cluster, file string) {
+			c.checkKeyedFixture(file, way.upgraded, way.later, way.forgets)
+		})
 		if *newFixture != "" {
 			return
 		}
@@ -63,7 +68,7 @@ func (c *cluster) writeKeyedFixture(file string) {
 	c.must(errors.Join(archive.Close(), out.Close()))
 }
 
-func (c *cluster) checkKeyedFixture(file string, upgraded, later time.Duration) {
+func (c *cluster) checkKeyedFixture(file string, upgraded, later time.Duration, forgets bool) {
 	archive, err := zip.OpenReader(file)
 	c.must(err)
 	defer archive.Close()
@@ -85,6 +90,9 @@ func (c *cluster) checkKeyedFixture(file string, upgraded, later time.Duration) 
 		d.clockError.Store(int64(later))
 	}
 	time.Sleep(time.Minute)
+	if forgets {
+		c.must(c.devices[0].op(roster.ForgetKeys()))
+	}
 	start(keyedRoles[3:], later)
 	want, count := map[string]outbox.State{
 		"settled": outbox.Committed, "unheard": outbox.Committed, "direct": outbox.Committed, "dismissed": outbox.Committed, "new": outbox.Committed, "lost": outbox.Rejected,
@@ -92,7 +100,7 @@ func (c *cluster) checkKeyedFixture(file string, upgraded, later time.Duration) 
 	if later > 0 {
 		want["direct"], want["dismissed"] = outbox.Spent, outbox.Spent
 	}
-	if upgraded > 0 { // the earlier release may have dropped their keys by then
+	if forgets { // the upgrade alone is no forgetting, since no key has been stored that could have dropped theirs
 		want["new"], want["lost"], count = outbox.Spent, outbox.Spent, 8
 	}
 	for _, phone := range c.devices[3:] {
