@@ -239,3 +239,15 @@ func TestARepeatPaysOnceThoughTheUpgradeCutsItsOldBacklogInTwo(t *testing.T) {
 		t.Error(faultIsGone)
 	}
 }
+
+// This test is expected to fail: it passes only for as long as the fault is there. Such a phone learns no position from a refusal.
+func TestAnOldPhoneThatOnlyQueuesIsNotRefusedForEver(t *testing.T) {
+	queue, horizon := Queue{LatestCommit: 8, NextMadeAfter: Present, Position: 20}, roster.Forgetting{Position: 15, SpentBy: 1_800_000_000}
+	for sequence := range uint64(5) {
+		var madeAfter uint64
+		tx := &wire.Transaction{Sequence: sequence + 1, Key: fmt.Sprint(sequence), UnknownFrom: 9, OwnRun: true, QueuedMs: (horizon.SpentBy + 3600) * 1000}
+		if madeAfter, queue.NextMadeAfter = queue.Place(tx, true, horizon); madeAfter >= horizon.Position {
+			t.Error(faultIsGone)
+		}
+	}
+}
