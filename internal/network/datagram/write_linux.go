@@ -38,7 +38,8 @@ func (s *batchSocket) Write(packets []Packet) {
 	})
 }
 
-// send returns how many packets it is done with. It stops at a train that is refused, which the next call sends singly.
+// send returns how many packets it is done with. It stops at any that the next call can send in another way:
+// singly, or from the default address.
 func (s *batchSocket) send(fd uintptr, w *writing, packets []Packet) (done int) {
 	for headers := w.pack(s, packets); len(headers) > 0; {
 		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, fd, uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
@@ -49,6 +50,11 @@ func (s *batchSocket) send(fd uintptr, w *writing, packets []Packet) (done int) 
 			return done
 		case isTrain && (errno == unix.EMSGSIZE || errno == unix.EINVAL): // older kernels give the latter
 			s.narrow.add(packets[done].Peer.Addr.Addr())
+			return done
+		case packets[done].Peer.Local.IsValid() && (errno == unix.ENETUNREACH || errno == unix.EINVAL): // the machine has lost that address
+			for i := range int(headers[0].Iovlen) {
+				packets[done+i].Peer.Local = netip.Addr{}
+			}
 			return done
 		default:
 			n = 1 // the first one can't be sent

@@ -16,8 +16,8 @@ import (
 
 // town is a lab with a relay, in which the closed network is a server's, and a phone is behind a carrier's NAT.
 type town struct {
-	home, carrier *netlab.Host
-	server, phone *device
+	site, home, carrier *netlab.Host
+	server, phone       *device
 }
 
 // newTown lets prepare change the hosts before the devices start.
@@ -27,7 +27,7 @@ func newTown(t *testing.T, nat netlab.NAT, listen string, prepare func(*town)) *
 	check(t, err)
 	t.Cleanup(func() { _ = lab.Close() })
 	w := new(town)
-	site, err := lab.AddHost("site", netlab.None, netlab.Link{Delay: 5 * time.Millisecond})
+	w.site, err = lab.AddHost("site", netlab.None, netlab.Link{Delay: 5 * time.Millisecond})
 	check(t, err)
 	w.home, err = lab.AddSelf("home", nat, netlab.Link{})
 	check(t, err)
@@ -35,8 +35,8 @@ func newTown(t *testing.T, nat netlab.NAT, listen string, prepare func(*town)) *
 	check(t, err)
 	prepare(w)
 	var r *testRelay
-	check(t, site.Do(func() error {
-		r = startRelay(t, relay.Config{Dir: t.TempDir(), Listen: net.JoinHostPort(site.Public().String(), relayPort)})
+	check(t, w.site.Do(func() error {
+		r = startRelay(t, relay.Config{Dir: t.TempDir(), Listen: net.JoinHostPort(w.site.Public().String(), relayPort)})
 		return nil
 	}))
 	inCarrier := func(address string) (socket datagram.Socket, err error) {
@@ -121,4 +121,23 @@ func TestADeviceAnswersFromTheAddressThatWasCalled(t *testing.T) {
 				" add rule inet test input iifname lan-far ct state new drop'", w.carrier.Wrap()...)
 		}).expectDirect(t)
 	})
+}
+
+// The phone's address stays, so the server can still call it there, if it sends from the address that it now has.
+func TestADirectPathOutlastsItsRelayAndTheAddressThatWasCalled(t *testing.T) {
+	for name, c := range map[string]struct{ phones, before, after string }{
+		"IPv4": {"192.168.1.20/24", "192.168.1.10/24", "192.168.1.12/24"},
+		"IPv6": {"2001:2:5::20/64 nodad", "2001:2:5::10/64", "2001:2:5::12/64 nodad"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			closed(t, func(t *testing.T) {
+				w := newTown(t, netlab.Symmetric, ":0", func(w *town) { w.connect(t, c.phones, c.before) })
+				w.expectDirect(t)
+				w.site.Cut(netlab.Both)
+				shell(t, "ip address del "+c.before+" dev lan; ip address add "+c.after+" dev lan")
+				t.Log(w.server.reach(t, w.phone.id, 30*time.Second))
+				w.phone.reach(t, w.server.id, 5*time.Second)
+			})
+		})
+	}
 }
