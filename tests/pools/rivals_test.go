@@ -54,6 +54,11 @@ func (w *world) outliveHosts() (address string) { return w.outliveHostsAt(3) }
 
 // outliveHostsAt is outliveHosts for so many relays of theirs. The pool may have more true ones than its first.
 func (w *world) outliveHostsAt(theirRelays int, trueRelays ...netip.Addr) (address string) {
+	return w.outliveHostsAfter(func(string, []netip.Addr) {}, theirRelays, trueRelays...)
+}
+
+// outliveHostsAfter is outliveHostsAt, with something to do while the true hosts run.
+func (w *world) outliveHostsAfter(meanwhile func(address string, theirs []netip.Addr), theirRelays int, trueRelays ...netip.Addr) (address string) {
 	trueRelays = append(trueRelays, w.keeper.ip.Prev())
 	w.replaceHosts()
 	var theirs []netip.Addr
@@ -76,6 +81,7 @@ func (w *world) outliveHostsAt(theirRelays int, trueRelays ...netip.Addr) (addre
 		m.start()
 	}
 	former := w.replaceHosts()
+	meanwhile(address, theirs)
 	for _, m := range w.hosts {
 		m.stop()
 	}
@@ -145,6 +151,24 @@ func TestTheTrueHostsRecordsOutlastTheirRelaysRestart(t *testing.T) {
 		w.cut.Store(w.keeper.ip.Prev(), true)
 		restart()
 		w.storesNothingBy(address, strandline.ErrNoQuorum)
+	})
+}
+
+// Two of the address's three relays never had the true hosts' records, and the third has died since.
+func TestADeviceThatHasSeenTheTrueHostsNeverGoesBackToFormerOnes(t *testing.T) {
+	inPool(t, unnamed(3), func(w *world) {
+		app := w.newMachine(nil)
+		address := w.outliveHostsAfter(func(address string, theirs []netip.Addr) {
+			w.keepApart(w.hosts, theirs...)
+			for _, ip := range theirs {
+				w.cut.Delete(ip)
+			}
+			must(app.Create(w.Context(), "first", strandline.CreateOptions{Pool: address}))
+			app.stop()
+		}, 2)
+		w.cut.Store(w.keeper.ip.Prev(), true)
+		app.start()
+		w.is(errOf(app.Create(w.Context(), "club", strandline.CreateOptions{Pool: address})), strandline.ErrNoQuorum)
 	})
 }
 

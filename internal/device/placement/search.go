@@ -64,6 +64,11 @@ func Find(ctx context.Context, d *member.Device, address invite.Link, ownRelays 
 		device: d, address: address, errands: map[ids.Strand][]string{ids.NewStrand(): address.Relays},
 		descent: []*wire.Council{first}, answers: map[ids.Device]Pool{}, claims: map[claim]bool{}, heard: map[ids.Device]bool{},
 	}
+	known, err := s.recall()
+	if err != nil {
+		return Pool{}, err
+	}
+	defer s.remember(ctx, known)
 	if others := slices.DeleteFunc(slices.Clone(ownRelays), func(r string) bool { return slices.Contains(address.Relays, r) }); len(others) > 0 {
 		s.errands[ids.NewStrand()] = others
 	}
