@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"slices"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/caps"
@@ -247,8 +249,8 @@ func (h *upheaval) settle() (voters []*device, shared *worldRelay) {
 		}
 		h.Log("the storage devices share", shared.host)
 		for _, d := range h.storage {
-			if voters := d.strand().Membership().GetCouncil(); len(voters.GetDevices()) == 1 && council.Has(voters, d.id) {
-				_, err := d.strand().Vouch(h.Context()) // after a reboot, an only voter would wait for every relay
+			if h.lacksAWitness(d) {
+				_, err := d.strand().Vouch(h.Context()) // after a reboot, it would wait for that relay
 				h.must(err)
 			}
 			if d.strand().Admission().Joined() {
@@ -272,6 +274,20 @@ func (r *worldRelay) revive() {
 		r.successor = ""
 		r.start()
 	}
+}
+
+// lacksAWitness reports whether a device is an only voter that refuses for want of a listed relay, which it truly can't reach.
+func (h *upheaval) lacksAWitness(d *device) bool {
+	m := d.strand().Membership()
+	if !slices.Equal(council.Devices(m.GetCouncil()), []ids.Device{d.id}) {
+		return false
+	}
+	h.mu.Lock()
+	unreachable := slices.ContainsFunc(h.relays, func(r *worldRelay) bool {
+		return slices.Contains(m.GetRelays(), r.address) && (r.server == nil || h.blocked[[2]netip.Addr{h.hosts[d], r.host}])
+	})
+	h.mu.Unlock()
+	return unreachable && d.tryRead() != nil
 }
 
 // newest returns the membership of the storage device that has applied the most.
