@@ -482,3 +482,37 @@ func TestAnOnlyVoterThatItsRelayHasAccusedRefusesInTime(t *testing.T) {
 		})
 	}
 }
+
+// Its commits wait for no relay, but its mark follows them.
+func TestAStrandOfOneDeviceNoticesARollbackOfMoreThanItsLastMoments(t *testing.T) {
+	runRelayed(t, 1, nil, func(c *cluster, _ *relays) {
+		d := c.devices[0]
+		old := d.snapshot()
+		d.mustExec(increment)
+		time.Sleep(time.Second + 10*oneWay)
+		d.crash()
+		d.fs = old
+		d.start()
+		d.wantNoQuorum()
+	})
+}
+
+func TestAnOnlyVotersStatusSaysThatItWaitsForItsRelays(t *testing.T) {
+	for name, stop := range map[string]func(*device){"kill": (*device).killProcess, "reboot": (*device).crash} {
+		t.Run(name, func(t *testing.T) {
+			runWitnessed(t, nil, func(c *cluster, r *relays) {
+				d := c.devices[0]
+				r.setAllDown(true)
+				stop(d)
+				d.start()
+				if d.wantUnwitnessed(d.tryRead); !d.warnsOf("--trust-disk") || d.warnsOf("other storage devices") {
+					c.Error("it warns:", d.strand().Status().Warnings)
+				}
+				r.setAllDown(false)
+				if d.commitsWithin(time.Minute); d.warnsOf("--trust-disk") {
+					c.Error("it still warns:", d.strand().Status().Warnings)
+				}
+			})
+		})
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -151,6 +152,36 @@ func (d *Draft) AddStored() (err error) {
 		return err == nil
 	})
 	return cmp.Or(err, unreadable)
+}
+
+// RostersAhead returns the present roster, which is nil without a copy, and each that applying the rest of the log would bring.
+func (r *Replica) RostersAhead() ([]*roster.Roster, error) {
+	state := r.State()
+	var changes []uint64
+	err := r.log.Scan(state.Index+1, r.log.State().GetLastIndex()+1, func(e *raftpb.Entry) bool {
+		if batch, err := batchOf(e); err != nil || batch.GetRosterChanged() {
+			changes = append(changes, e.GetIndex())
+		}
+		return true
+	})
+	if err != nil || changes == nil {
+		return []*roster.Roster{state.Roster}, err
+	}
+	d, err := r.Draft()
+	if err != nil {
+		return nil, err
+	}
+	defer d.Release()
+	rosters := []*roster.Roster{d.head.Roster}
+	unreadable := r.log.Scan(d.Index+1, r.log.State().GetLastIndex()+1, func(e *raftpb.Entry) bool {
+		if err = d.Add(e); err == nil && slices.Contains(changes, e.GetIndex()) {
+			var next *roster.Roster
+			next, err = d.Roster()
+			rosters = append(rosters, next)
+		}
+		return err == nil
+	})
+	return rosters, cmp.Or(err, unreadable)
 }
 
 // Roster returns the members as the draft has them.

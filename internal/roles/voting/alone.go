@@ -1,6 +1,8 @@
 package voting
 
 import (
+	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -27,6 +29,9 @@ type alone struct {
 	ahead atomic.Pointer[roster.Roster]
 	known atomic.Pointer[witnesses]
 	gate  gate
+	// called are the relays of a roll call, which the witness knows under the id errand. It is nil between roll calls.
+	called atomic.Pointer[witness.Relays]
+	errand ids.Strand
 }
 
 // witnesses caches the relays that two rosters call for.
@@ -44,36 +49,88 @@ func (s *Seat) witnesses() witness.Relays {
 	if known := s.alone.known.Load(); known != nil && known.applied == now.applied && known.ahead == now.ahead {
 		return known.relays
 	}
-	shared := func(r *roster.Roster) bool {
-		return r != nil && len(r.Active(func(d roster.Device) bool { return d.ID != s.Device.Self })) > 0
-	}
-	if now.applied != nil && (shared(now.applied) || shared(now.ahead)) {
+	if now.applied != nil && (s.isShared(now.applied) || s.isShared(now.ahead)) {
 		now.relays = witness.RelaysOf(now.applied.Relays)
 	}
 	s.alone.known.Store(new(now))
 	return now.relays
 }
 
+func (s *Seat) isShared(r *roster.Roster) bool {
+	return r != nil && len(r.Active(func(d roster.Device) bool { return d.ID != s.Device.Self })) > 0
+}
+
+// callRelays asks the relays that may have witnessed a commit which this disk lacks, and reports whether they confirm it.
+// A disk that has gone back may hold a change of the roster without knowing that it committed, so every roster in the log counts.
+// The caller holds s.proving.
+func (s *Seat) callRelays() bool {
+	if s.Device.Witness.Trusted() {
+		return true
+	}
+	rosters, err := s.Replica.RostersAhead()
+	if err != nil {
+		s.Log.Debug("the relays that must answer for this disk are unknown", "error", err)
+		return false
+	}
+	var addresses []string
+	if slices.ContainsFunc(rosters, s.isShared) {
+		for _, r := range rosters {
+			addresses = append(addresses, r.Relays...)
+		}
+	}
+	if s.alone.errand == (ids.Strand{}) {
+		s.alone.errand = ids.NewStrand()
+	}
+	if relays, before := witness.RelaysOf(addresses), s.alone.called.Load(); before == nil || !slices.Equal(*before, relays) {
+		s.alone.called.Store(&relays)
+		s.Device.Witness.UseRelays(s.alone.errand, addresses)
+		context.AfterFunc(s.Context(), s.dismissRelays)
+	}
+	return s.relaysConfirm()
+}
+
+// dismissRelays ends what callRelays began.
+func (s *Seat) dismissRelays() {
+	if s.alone.called.Swap(nil) != nil {
+		s.Device.Witness.UseRelays(s.alone.errand, nil)
+	}
+}
+
+// called returns the relays that must answer an only voter's roll call, or nil if none need.
+func (s *Seat) called() witness.Relays {
+	if relays := s.alone.called.Load(); relays != nil {
+		return *relays
+	}
+	return s.witnesses()
+}
+
 // relaysConfirm reports whether the relays have said all that an only voter's roll call needs of them. If they had no
 // mark, they have lost what could accuse the disk, and only its operator can say more.
 func (s *Seat) relaysConfirm() bool {
-	relays, w := s.witnesses(), s.Device.Witness
-	return relays == nil || !s.isOnlyVoter() || w.Heard(relays) && !w.FateOf(s.Membership().GetSeatDisk()).Unmarked
+	relays, w := s.called(), s.Device.Witness
+	return relays == nil || w.Heard(relays) && !w.FateOf(s.Membership().GetSeatDisk()).Unmarked
 }
 
 // relayWait says whether this device is an only voter whose tenure is held up by its relays, and whether in vain.
 func (s *Seat) relayWait() (waits, inVain bool) {
-	relays, w := s.witnesses(), s.Device.Witness
+	w := s.Device.Witness
 	switch v := s.voter.Load(); {
 	case v != nil:
-		return v.unmarked.Load(), w.Likely(relays) == 0
+		return v.unmarked.Load(), w.Likely(s.witnesses()) == 0
 	case s.Device.Suspended.Load() || !s.isOnlyVoter() || !s.IsStorage(s.Device.Self):
 		return false, false
 	case s.InDoubt() && !s.relaysConfirm():
+		relays := s.called()
 		return true, w.Heard(relays) || w.Likely(relays) < len(relays)
 	default:
 		return !w.Checked(true), false
 	}
+}
+
+// AwaitsRelaysInVain reports whether this device is an only voter that its relays keep from leading, or from finishing a commit.
+func (s *Seat) AwaitsRelaysInVain() bool {
+	waits, inVain := s.relayWait()
+	return waits && inVain && !s.isDisownedAlone()
 }
 
 // isDisownedAlone reports whether this device is an only voter that no answer of a relay could let lead.

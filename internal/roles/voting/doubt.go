@@ -153,6 +153,7 @@ func (s *Seat) reclaimSoon() {
 func (s *Seat) reclaim(ctx context.Context) {
 	if !s.InDoubt() {
 		s.latest.Store(nil)
+		s.dismissRelays()
 		return
 	}
 	w := s.Device.Witness
@@ -176,7 +177,7 @@ func (s *Seat) reclaim(ctx context.Context) {
 		})
 		return
 	}
-	if !s.relaysConfirm() {
+	if s.isOnlyVoter() && !s.callRelays() {
 		s.latest.Store(nil)
 		return
 	}
@@ -204,6 +205,10 @@ func (s *Seat) seekRoll(ctx context.Context, voters *wire.Council, m *wire.Membe
 		}
 		answers[s.Device.Self].Superseded = s.isSuperseded(s.Membership()) // which it may only have learned from the other answers
 		holders := answers.holders(s.Device.Self, voters)
+		if len(holders.GetDevices()) == 1 && !s.callRelays() { // it may have become the only voter since this disk was current
+			s.latest.Store(nil)
+			return nil, false
+		}
 		standing := s.copyOf(m.GetSeatDisk(), holders)
 		standing.changing = answers.changing()
 		return answers, answers.confirms(s.Device.Self, holders, standing.mayResume())
@@ -258,6 +263,7 @@ func (s *Seat) retake(ctx context.Context, before *wire.Membership, disk, term u
 		return err
 	}
 	s.excused.Store(true)
+	s.dismissRelays()
 	s.contested.Store(nil)
 	s.latest.Store(nil)
 	return nil

@@ -37,10 +37,12 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 	warn(s.seat.AwaitsOperator(), "this device is the only storage, and its folder has been moved or restored. It votes once every relay of the strands "+
 		"that it stores has shown that the folder is no old backup. If you know that it is none, and that the original will never run again, "+
 		"say so with `strandline vouch`. If it is a backup, an admin can run `strandline recover`")
+	unwitnessed := s.seat.AwaitsRelaysInVain()
+	warn(unwitnessed, "%v", courier.ErrUnwitnessed)
 	if cause := s.seat.Failure(); cause != nil {
 		warn(true, "this device has stopped voting after an error, and keeps trying to start again: %v", cause)
 	}
-	warn(state.Roster != nil && state.Roster.Devices[s.local.Device.Self].Storage && !state.Seat(s.local.Facts().Seat()).GetVoting() && !s.seat.AwaitsOperator(),
+	warn(state.Roster != nil && state.Roster.Devices[s.local.Device.Self].Storage && !state.Seat(s.local.Facts().Seat()).GetVoting() && !s.seat.AwaitsOperator() && !unwitnessed,
 		"this device stores the strand but doesn't vote yet; keep the other storage devices running until it does")
 	warn(m.GetNoCopy() && s.local.KnownState().Roster != nil && s.local.KnownState().Roster.Devices[s.local.Device.Self].Storage,
 		"this device is meant to store the strand, but keeps no copy. Fetch one with `strandline copy`")
