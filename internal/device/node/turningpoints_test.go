@@ -17,7 +17,7 @@ import (
 
 func atEachMoment(t *testing.T, length time.Duration, test func(*testing.T, time.Duration)) {
 	t.Helper()
-	for after := time.Duration(0); after < length; after += oneWay * time.Duration(min(sweepStride, 3)) {
+	for after := time.Duration(0); after < length; after += oneWay * min(sweepStride, 3) {
 		t.Run(fmt.Sprint(after), func(t *testing.T) { test(t, after+oneWay/2) })
 	}
 }
@@ -160,5 +160,21 @@ func TestAWriteThatCrossesTheLeavingOfTheLastFellowIsWitnessed(t *testing.T) {
 				})
 			})
 		}
+	})
+}
+
+func TestAVoterThatLosesPowerAsItsLastFellowLeavesGoesOnOnceItsRelaysAnswer(t *testing.T) {
+	atEachMoment(t, 16*oneWay, func(t *testing.T, after time.Duration) {
+		runRelayed(t, 2, nil, func(c *cluster, r *relays) {
+			d, fellow := c.devices[0], c.devices[1]
+			go d.strand().Submit(c.Context(), strand.Request{Op: roster.Grant(fellow.id.String(), caps.MustParse("write"))}) //nolint:errcheck // any outcome will do
+			time.Sleep(after)
+			d.crash()
+			r.setDown(1, true)
+			d.start()
+			time.Sleep(time.Minute)
+			r.setDown(1, false)
+			d.commitsWithin(2 * time.Minute)
+		})
 	})
 }
