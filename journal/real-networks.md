@@ -8,6 +8,17 @@ With only outgoing UDP blocked, callers' resends kept arriving, and each put TCP
 
 **Cost.** A relay so overloaded that it answers no ping for 5 s, while it still forwards, now draws TCP dials. Sending keepalives by the last answer too was passed over. It would add pings to every lightly used connection, and 32 packets or a missed acknowledgement already cause one.
 
+A second model measured that on CI's pulse, six times the load on three relays of 1 Mbit/s, with this rule switched on and off in turn. The machine was busy with other tests.
+
+| Seven runs each | On | Off |
+|---|---|---|
+| TCP connections in the pulse | 414 to 592, and 511 on average | 388 to 684, and 539 |
+| Goodput in it | 11 to 16% | 7 to 16% |
+| Runs with under 90% goodput in the next phase | 2 | 1 |
+| Streams taken up by a phone that still heard the relay, in three runs | 15 to 19 | 5 to 8 |
+
+So the rule adds about ten streams to 450, which the spread hides. Over nine dials in ten come from phones that hear nothing at all, as before. In those three runs no host dialled under it.
+
 ## A drop is not an overflow
 
 Linux adds bad checksums to the count in `SO_RXQ_OVFL`. Overflows excuse loss, so a router that spoilt large packets kept a phone from TCP for good. The join now takes 13 s, as when they are dropped.
@@ -30,6 +41,8 @@ One list serves both a relay's guess and a device's offers: first the addresses 
 A device reads the list when it wants a direct path, at most every 5 s, and a change ends its waits after failed punches, which grow to ten minutes. A reading takes 0.07 ms, or 3.5 ms with 200 interfaces, under the mesh's lock. Following the kernel's notices would need code for each system, and would wake an idle device.
 
 A device with a fixed `--listen` port offers that at its public address too. On Linux it also answers from the address that was called. That adds about 1 µs to a round trip of 14 µs over loopback, in four noisy pairs of runs on a busy machine.
+
+That had a fault. Once a machine lost the address that was called, the kernel refused all that it sent on that path. With the relay down too it stayed cut off, where it used to be back in 11 s. A packet whose source is refused now leaves from the default address.
 
 **Left.** Other systems still answer from their default address. A device learns its public IPv4 address only from a relay that it reaches by IPv4.
 

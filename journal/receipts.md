@@ -96,7 +96,7 @@ The first form let a timeout permit. With its relay down for one payment, or ove
 | A relay's disk hangs | After 2 s it refuses marks | Silence. A device files nothing else at a relay while its mark waits, so its other records would have lapsed |
 | A relay of the fifth release | It counts, though it saves a second late | Nothing tells it from a new one, and refusing it would stop commits during an upgrade |
 
-Two gaps are known, by reading. A snapshot that is taken between the sync of a change of relays and its applying lists only the old ones, which hold no later mark. And a clone whose first mark reaches only some relays can commit beside an original that reaches only the others.
+One gap is known, by reading. A clone whose first mark reaches only some relays can commit beside an original that reaches only the others.
 
 Fresh reads of a running only voter still ask no relay. They can be stale only beside a running clone, and asking would add a round trip to each.
 
@@ -115,3 +115,25 @@ So the relay's sync costs about a millisecond here, twice after a pause, and dro
 When the round trip jumped to 3 s, five writes took 13, 6, 3, 6 and 3 s, and all committed. After a reboot at that distance the first took 20 s.
 
 The simulator and the lab had never rolled an only voter back. Both now do so past a relay's outage, where no mark can accuse it, and demand every acknowledged commit.
+
+## A disk that goes back into a change of witnesses
+
+The roll call asked the relays of the applied roster, and only if the applied voters were one. A second model took a snapshot at every 20 ms of each change of who witnesses, committed after it, and went back with the true witness down. Three changes lost that commit.
+
+| Change | Snapshots that lost it | Why |
+|---|---|---|
+| A relay is added | 2 of 6 | The log held the change. The old relays had no later mark, and the new one wasn't asked |
+| The second device joins | 2 of 8 | The disk was confirmed as a strand of one device, and then applied the join |
+| The last fellow leaves, and is down from then on | 5 of 48 | Both voters answered the roll call, so no relay had to. The fellow had seen no later count |
+
+Now a roll call that leaves this device as the only holder needs the relays of the applied roster, and of every roster that the rest of its log brings. Any of those may have been in force for a write that the disk lacks.
+
+| Also considered | Why not |
+|---|---|
+| Saving the coming relays before the change is proposed | It adds a stored field and a sync to say what the log already says |
+| Applying the log first | That shows entries which no relay has witnessed |
+| Doubting the seat again once the change is applied | A read, or a kill, could come in between |
+
+**Cost.** A reboot amid such a change waits for every relay, old and new. The log's end is decoded only if it changes the roster.
+
+**What held.** A rollback from one voter to before the other two left is accused by their stamps, in all 16 orders that were tried. A write that crosses the last fellow's leaving waits for its mark. `recover` works with every relay down, though it then commits nothing until one is back.

@@ -32,3 +32,18 @@ A date after which the address is refused would end that, but only by ending it 
 
 A relay can lose the records by losing its disk, by 400 days without a renewal, or to someone who files under the same tag with 32 keys from many addresses. One of the fifth release loses them at a restart, or in three days. One that is full never takes them, and one that the pool has left gets no later ones.
 The proof covers those only in that the device can't tell them from A. That crowding is possible at all is a choice: to evict nothing would let the same attacker keep later voters from filing.
+
+## An attempt to refute that
+
+A second model looked for a false step. It found none, but two premises were being applied too widely.
+
+| Attempt | Result |
+|---|---|
+| Step 3 takes the device to hold only the address. But one that had found the true hosts was misled just as easily, since each search began afresh | **A bug, now fixed.** A device saves the councils that it has proved. `TestADeviceThatHasSeenTheTrueHostsNeverGoesBackToFormerOnes` handed its second strand to the rival before |
+| The manual said that the relays must be the rival's, or have lost the records | **False.** A change of voters waits for no relay, so a majority that is read needn't meet a majority that was written. In that test, two honest relays were merely out of the true hosts' reach. The manual now says so |
+| Have a change of voters wait for most relays | That would narrow B but not empty it, since an old address may name relays that have left the list. And it would stop a pool's repair when relays die. Not built |
+| The rival's disks are backups, which marks accuse | Only its own program reads those, and only at the relays that it chooses |
+| A relay could refuse a record older than one it has from that voter | It may never have had the later one |
+| Ask all the relays, and not most | All may lack the records, and one dead relay would end the address |
+
+So the proof stands for a device's first search, and for one whose memory of the address is no later than the rival's voters.
