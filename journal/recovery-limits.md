@@ -47,7 +47,48 @@ So the member is left out, and saves its commits when it joins again.
 | Ask the relays | **"The same bytes" holds only of today's protocol.** The relays are in reach, and a voter can leave word there before it acknowledges an admission, as an only voter does with its mark |
 
 So a fix is possible. The leader files a signed admission at the strand's relays as a lasting record, with the councils that lead to it. The survey reads those, and treats the device like any known member: it asks it, needs `--trust` for its copy, and names it if it is silent.
-That answers the objections above, since no member can forge one and an idle newcomer needn't call. It costs a record for each admission, and a wait for a relay in each. What would remain is a newcomer whose relays have lost that record too. It has not been built, so this stays a known issue.
+That answers the objections above, since no member can forge one and an idle newcomer needn't call. It costs a record for each admission, and a wait for a relay in each. What would remain is a newcomer whose relays have lost that record too.
+
+### A prototype of that, and why it isn't in the product
+
+It keeps the newcomer's commits when an admin's own device recovers a strand that members store. It is not whole, so the known issue stays. It is on the branch `admissions-prototype`: about 190 lines, and 130 of tests.
+
+**Filing** (`discovery/admissions.go`). Each storage device files one record for each admin's device, itself included, up to 16. It lists the keys of the newest 25 devices with copies that joined after that one, which fills a record. Any of those knows all that came before it. An empty list isn't filed.
+The record's own signature is the voter's word, so no message changes. It is filed when the roster changes, and the join doesn't wait for it.
+
+- **The secret is the pair's:** an HMAC of the strand and the publisher, keyed with X25519 of the two device keys. The sketch above left this open, and it is the hard part. A removed member knows the old discovery keys and the secret of last resort, and [may learn nothing that came after it](../docs/security.md). The newest key is no use to an admin who slept through a removal. And whoever knows a tag can crowd it.
+- **It is a kept record,** except on a host.
+- **It is never withdrawn.** A former voter's last list names its successor, whose list names the newcomer. So the councils needn't be filed, as the sketch had it.
+- **A disk that is not verified files nothing.** The first version did, and a restored voter replaced the true list with its older one.
+
+**Reading** (`recovery/newcomers.go`). `Recover` reads the lists of the storage devices that it knows at every relay, then those of the devices so found, up to 128. It puts them in a circle as `Unproven`, so they learn no address, and `holders` adds them. Nothing else had to change: the survey already demands `--trust` or `--lost` for a device that the roster lacks.
+
+On real relays over the simulated network, with one voter and one relay, and a newcomer that has been idle for an hour unless the row says otherwise:
+
+| Case | First version | Last version |
+|---|---|---|
+| An admin's device recovers. It stops and names the newcomer, and keeps its commit once it is trusted | Kept | Kept |
+| The same after a week | Kept | Kept |
+| The admin has missed a removal | Kept | Kept |
+| The admin knows none of the last voters | Lost | Kept |
+| The voter ran from an old disk meanwhile | Lost | Kept |
+| The voter itself recovers, from an old disk | Not tried | Kept |
+| `--lost` names the newcomer | Goes on | Goes on |
+| **A recovery key, on a member's device,** at once | Lost | **Lost** |
+| **After a week, with ordinary records, as a host files** | Not tried | **Lost** |
+
+Of the node's suite, 836 tests passed. Two failed, besides that of the key, since both rely on a running newcomer's being left out: `TestAMemberThatARecoveryHasNeverHeardOfSavesItsCommits` and `TestAJoinThatARecoveryRefusesChangesNothing`. Each must stop its newcomer during the recovery.
+The simulator, `tests/recovery`, older releases and a host under load were not tried.
+
+**What is left,** hardest first:
+
+1. **Recovery keys,** which are the usual way back when the admin's phone was the only storage. The roster has only hashes of a key (`invite.IDOf`, `invite.SecretOf`), so a voter can't share a secret with its holder, and every former member knows those hashes. The roster should hold the public key, which needs a level, and helps only new keys. For old ones, a list of each era's newcomers under that era's discovery key tells nobody anything new, but fails a device that has missed a removal. A record for every member costs members times voters at each join.
+2. **Hosts.** A relay keeps 2,048 records for a device and then refuses more, which would shut out a pool's councils. So a host files ordinary ones, which end after 72 hours, or when the relay restarts. That is too short for a strand whose hosts have died.
+3. **Room.** Kept records share 64 MB with tickets and councils, and none is evicted. A full list costs about 1.1 KB, so some 45,000 fill the part that is open to all. Lists need room of their own, and an end.
+4. **A thief with a voter's key** can list fresh keys that claim to be ahead, and change them after each refusal. Not built, but this bounds it: if `--lost` names a device that neither the roster nor any list has, the lists have changed. Then give up every untrusted newcomer, and name them in the result.
+5. **Small things.** The lists should be read again after a copy, and in the last look. `Dormant` drops `View.Verified`, and a host would work out each secret again on every waking. The newest 25 may all be asleep while an older one runs. A disk that has gone back with its seal intact was not tried.
+
+The second and third may both go if the newcomer files the voter's signed admission itself. It is running, so it can file again after a relay's restart, and ordinary records would do. But the verdict would have to carry the signature, an idle phone would renew it daily, and one tag holds only 32. That was not tried.
 
 ## A thief who keeps the old majority running
 
