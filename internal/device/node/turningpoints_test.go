@@ -17,7 +17,8 @@ import (
 
 func atEachMoment(t *testing.T, length time.Duration, test func(*testing.T, time.Duration)) {
 	t.Helper()
-	for after := time.Duration(0); after < length; after += oneWay * min(sweepStride, 3) {
+	for step := 0; step < int(length/oneWay); step += min(sweepStride, 3) {
+		after := time.Duration(step) * oneWay
 		t.Run(fmt.Sprint(after), func(t *testing.T) { test(t, after+oneWay/2) })
 	}
 }

@@ -175,7 +175,11 @@ func (c *Conn) considerStream(now time.Time) {
 	if c.unansweredSince.IsZero() {
 		c.unansweredSince = now
 	}
-	udpFails := c.pings > 1 && (s.udpAt.IsZero() || c.byTCP || now.Sub(c.unansweredSince) > timing.MinRelayRest)
+	patience := timing.MinRelayRest
+	if c.heardAt.After(c.unansweredSince) && now.Sub(s.udpAt) < patience {
+		patience = timing.RouteIdle // UDP comes from this relay and reaches another, so this one is more likely overloaded
+	}
+	udpFails := c.pings > 1 && (s.udpAt.IsZero() || c.byTCP || now.Sub(c.unansweredSince) > patience)
 	if s.Web != nil || udpFails || s.udpBlocked || now.Before(c.lossyUDP.until) {
 		c.dialStream(nil)
 	}
