@@ -294,6 +294,9 @@ func (s *Strand) recover(ctx context.Context, key ed25519.PrivateKey, o RecoverO
 	if len(r.Removed) > 0 {
 		warning += fmt.Sprintf(" These devices have been removed since the backup, and stay out: %s.", firstNames(r.Removed))
 	}
+	if len(r.Untold) > 0 {
+		warning += fmt.Sprintf(" These devices don't know this one or its key, and so didn't say whom they know to be removed: %s. Check the members.", firstNames(r.Untold))
+	}
 	warning += " No other device commits here until its user joins again, with the strand's new address or a new link. It keeps its identity and its queued writes."
 	address, _ := s.Address() // a strand with no relay has none
 	members, _ := p.Roster()  // it has one now

@@ -133,3 +133,26 @@ func TestExportAndRecoverWithNoMajority(t *testing.T) {
 	must(p.phone.Exec(take(1)))
 	equal(t, coins(p.phone, mobile.ReadFresh), 6)
 }
+
+func TestANewPhoneRecoversFromABackup(t *testing.T) {
+	p, path := startPair(t), filepath.Join(t.TempDir(), "jar.backup")
+	key := must(p.server.NewRecoveryKey()).Key
+	must(p.phone.Commit(mobile.NewBatch().Add(take(3))))
+	wantCode(t, errOf(p.phone.Backup(path, mobile.ReadFresh, patience)), "forbidden")
+	wantCode(t, errOf(p.server.Backup(path, "soon", patience)), "invalid")
+	stamp := must(p.server.Backup(path, mobile.ReadFresh, patience))
+
+	fresh := open(t, t.TempDir(), "")
+	wantCode(t, errOf(fresh.ReadBackupJSON(path+"2", patience)), "invalid")
+	held := decode[strandline.Backup](fresh.ReadBackupJSON(path, patience))
+	equal(t, fmt.Sprint(held.Name, " ", held.Position, " ", len(held.Members)), fmt.Sprint("jar ", stamp.Position, " 2"))
+
+	check(errors.Join(p.serverNode.Close(), p.phoneNode.Close()))
+	options := fmt.Sprintf(`{"recovery_key": %q, "lost": ["founder", "ben"]`, key)
+	for _, refused := range []string{options, options + "}", options + `, "confirm_members": true, "overule": true}`} {
+		wantCode(t, errOf(fresh.RecoverFrom("jar", path, refused, patience)), "invalid")
+	}
+	const longEnough = 120_000 // it waits several times for the dead
+	equal(t, must(fresh.RecoverFrom("jar", path, options+`, "confirm_members": true}`, longEnough)).Adopted, stamp.Position)
+	equal(t, coins(must(fresh.Strand("jar")), mobile.ReadFresh), 7)
+}

@@ -406,14 +406,19 @@ func TestADismissedWriteIsNotCalledRejectedBesideItsRecoveredRows(t *testing.T) 
 
 func TestAMembersKeysOutlastItsUsedLinkInABackup(t *testing.T) {
 	inClub(t, func(c *club) {
+		second := c.open(nil) // a lone voter's link would end with it
+		c.admit(c.server, second, "storage", strandline.JoinOptions{})
+		time.Sleep(time.Minute)
 		link := must(c.server.Invite(c.Context(), strandline.InviteOptions{})).Link
 		c.phone = c.open(nil)
 		c.ben = must(c.phone.Join(c.Context(), link, strandline.JoinOptions{}))
 		first := c.pays("rent")
 		c.backUp()
-		address := c.recoverFrom()
-		if _, err := c.open(nil).Join(c.Context(), link, strandline.JoinOptions{}); err == nil {
-			c.Error("the link worked again")
+		c.succeeds(second.Close())
+		c.lose()
+		address := must(c.recoverOn(c.laptop, confirming("founder", second.Device()))).Address
+		if _, err := c.open(nil).Join(c.Context(), link, strandline.JoinOptions{}); !errors.Is(err, strandline.ErrInviteUsed) && !errors.Is(err, strandline.ErrInviteInvalid) {
+			c.Error("the used link gave", err)
 		}
 		c.follow(address)
 		c.repeats("rent", first)

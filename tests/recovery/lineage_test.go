@@ -77,3 +77,34 @@ func TestAWaivedRestoreLeavesNoRowThatNamesALostMember(t *testing.T) {
 		must(c.admin.Restore(c.Context(), edit(c.export, "DELETE FROM credit")))
 	})
 }
+
+func TestAWaivedDumpPaysNoQueuedWriteTwice(t *testing.T) {
+	inClub(t, func(c *club) {
+		exported := c.ends(c.queue(strandline.Key("eggs")), strandline.Committed)
+		must(c.server.Export(c.Context(), c.export))
+		address := c.recover()
+		must(c.admin.Restore(c.Context(), c.script(dumpOf(c.export)+waiver)))
+		c.follow(address)
+		c.ends(exported, strandline.MaybeUndone)
+		c.shows(c.ben, payments, "[[1]]")
+		c.ends(c.queue(), strandline.Committed)
+		c.shows(c.admin, payments, "[[2]]")
+	})
+}
+
+func TestAWriteIsInDoubtIfItsUndoingBringsBackAFileThatHeldIt(t *testing.T) {
+	inClub(t, func(c *club) {
+		id := c.ends(c.queue(), strandline.Committed)
+		must(c.server.Export(c.Context(), c.export))
+		address := c.recover()
+		must(c.admin.Export(c.Context(), c.export+"without"))
+		must(c.admin.Restore(c.Context(), edit(c.export, waiver)))
+		must(c.admin.Export(c.Context(), c.export+"with"))
+		must(c.admin.Restore(c.Context(), c.export+"without"))
+		c.follow(address)
+		c.ends(id, strandline.Committed)
+		must(c.admin.Restore(c.Context(), c.export+"with"))
+		c.shows(c.ben, payments, "[[1]]")
+		c.ends(id, strandline.MaybeUndone)
+	})
+}

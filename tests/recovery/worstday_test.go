@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -31,6 +30,10 @@ type worstDay struct {
 	notes            map[string]string
 	exports, backups []string
 	hasBackups       bool
+	// positions has that of each of those files.
+	positions map[string]strandline.Position
+	// adopted is the last position of the first history that the recovered one holds.
+	adopted strandline.Position
 }
 
 func TestAQueuedWriteCountsOnceInAnyOrderOfTheWorstDay(t *testing.T) { playWorstDays(t, 0, 12, false) }
@@ -43,7 +46,7 @@ func playWorstDays(t *testing.T, first, end uint64, hasBackups bool) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			onIslands(t, func(w *islands) {
-				d := &worstDay{islands: w, dice: rand.New(rand.NewPCG(seed, 0)), hasBackups: hasBackups, notes: map[string]string{}}
+				d := &worstDay{islands: w, dice: rand.New(rand.NewPCG(seed, 0)), hasBackups: hasBackups, notes: map[string]string{}, positions: map[string]strandline.Position{}}
 				d.found()
 				d.live(d.stores[0])
 				d.cutOff(d.admin.Node)
@@ -116,10 +119,10 @@ func (d *worstDay) live(keeper *handset) {
 			path := filepath.Join(d.TempDir(), "export.db")
 			if stamp, err := keeper.club().Export(d.Context(), path); err == nil {
 				d.Log("export", len(d.exports), "is at", stamp.Position)
-				d.exports = append(d.exports, path)
+				d.exports, d.positions[path] = append(d.exports, path), stamp.Position
 			}
-			if _, err := keeper.club().Backup(d.Context(), path+".backup"); err == nil {
-				d.backups = append(d.backups, path+".backup")
+			if stamp, err := keeper.club().Backup(d.Context(), path+".backup"); err == nil {
+				d.backups, d.positions[path+".backup"] = append(d.backups, path+".backup"), stamp.Position
 			}
 		case 4:
 			if now, err := keeper.club().Query(d.Context(), strandline.SQL("SELECT 1")); err == nil {
@@ -144,12 +147,15 @@ func (d *worstDay) queue(phone *handset) {
 	d.notes[id] = note
 }
 
-func (d *worstDay) mayRestore(files []string) {
+// mayRestore demands a refusal of just those files that hold lost commits.
+func (d *worstDay) mayRestore(files []string, isLost func(file string) bool) {
 	if len(files) > 0 && d.dice.IntN(3) > 0 {
 		i := d.dice.IntN(len(files))
 		position, err := d.admin.club().Restore(d.Context(), files[i])
-		if d.Log("restoring file", i, "gives", position, err); err != nil && !strings.Contains(err.Error(), "commits that the strand lacks") {
-			d.Fatal(err)
+		if d.Log("restoring file", i, "gives", position, err); isLost(files[i]) {
+			d.fails(err, strandline.ErrInvalid, "commits that the strand lacks")
+		} else {
+			d.succeeds(err)
 		}
 	}
 }
@@ -172,15 +178,19 @@ func (d *worstDay) recover() {
 	if !usesBackup || d.half() { // or the backup is found only afterwards
 		recovery := must(d.admin.club().RecoverWith(d.Context(), o))
 		d.Log("recovered from", recovery.Adopted, "at", recovery.Position)
+		d.adopted = recovery.Adopted
 	}
 	if usesBackup {
 		from := strandline.RecoverFromOptions{RecoverOptions: o, ConfirmMembers: true, Overrule: true}
-		recovery, err := d.admin.RecoverFrom(d.Context(), "club", d.backups[d.dice.IntN(len(d.backups))], from)
-		if d.Log("a backup gives", recovery.Adopted, recovery.Position, err); err != nil && !strings.Contains(err.Error(), "holds all that the backup does") {
-			d.Fatal(err)
+		file := d.backups[d.dice.IntN(len(d.backups))]
+		recovery, err := d.admin.RecoverFrom(d.Context(), "club", file, from)
+		if d.Log("a backup gives", recovery.Adopted, recovery.Position, err); d.positions[file] <= d.adopted {
+			d.fails(err, strandline.ErrInvalid, "holds all that the backup does")
+		} else if d.adopted = recovery.Adopted; err != nil || d.adopted < d.positions[file] {
+			d.Fatal("the backup is at", d.positions[file])
 		}
 	}
-	d.mayRestore(d.exports)
+	d.mayRestore(d.exports, func(file string) bool { return d.positions[file] > d.adopted })
 	d.apart.Clear()
 	for _, phone := range d.phones {
 		if d.half() {
@@ -208,7 +218,7 @@ func (d *worstDay) meetOldStorage() {
 		d.Log("choosing", histories[kept].Name)
 		d.succeeds(d.admin.club().Choose(d.Context(), histories[kept].Name))
 		time.Sleep(time.Duration(d.dice.IntN(2)) * 10 * time.Minute)
-		d.mayRestore([]string{histories[1-kept].File})
+		d.mayRestore([]string{histories[1-kept].File}, func(string) bool { return histories[1-kept].Position > d.adopted })
 	}
 }
 

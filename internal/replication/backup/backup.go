@@ -94,7 +94,7 @@ func Save(ctx context.Context, path string, write func(io.Writer) error) error {
 
 // Copy passes on a backup as it arrives, and fails unless it was whole.
 func Copy(ctx context.Context, to io.Writer, from io.Reader) error {
-	_, _, err := check(ctx, io.TeeReader(from, to))
+	_, _, err := check(ctx, io.TeeReader(from, to), func(uint64) {})
 	if errors.Is(err, errCut) {
 		return errors.New("the node stopped sending it; its log says why")
 	}
@@ -107,8 +107,8 @@ func errDamaged(how string) error {
 	return failure.New(failure.Invalid, "the backup %s: use another copy of it, or an earlier one", how)
 }
 
-// check reads a backup to its end, and returns its header and the offset of its pages.
-func check(ctx context.Context, from io.Reader) (h header, offset int64, err error) {
+// check reads a backup to its end, and returns its header and the offset of its pages. It passes on the hash of each.
+func check(ctx context.Context, from io.Reader, note func(hash uint64)) (h header, offset int64, err error) {
 	defer func() {
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			err = errCut
@@ -139,7 +139,9 @@ func check(ctx context.Context, from io.Reader) (h header, offset int64, err err
 		if _, err := io.ReadFull(in, page[:]); err != nil || ctx.Err() != nil {
 			return h, 0, errors.Join(err, ctx.Err())
 		}
-		sum += pages.Term(n, pages.Hash(&page))
+		hash := pages.Hash(&page)
+		sum += pages.Term(n, hash)
+		note(hash)
 	}
 	switch last, err := io.ReadAll(io.LimitReader(buffered, sha256.Size+1)); {
 	case err != nil:
@@ -180,7 +182,8 @@ type File struct {
 
 	file   *os.File
 	offset int64
-	count  uint32
+	// hashes are those of the pages as they were checked. A recovery reads them minutes later, when a nightly job may be writing the file.
+	hashes []uint64
 }
 
 // Open reads all of a backup, for a program of a level.
@@ -204,7 +207,7 @@ func (f *File) load(ctx context.Context, pool *engine.Pool, own level.Level) err
 	if info, err := f.file.Stat(); err != nil || !info.Mode().IsRegular() {
 		return failure.New(failure.Invalid, "it is not an ordinary file")
 	}
-	h, offset, err := check(ctx, io.NewSectionReader(f.file, 0, math.MaxInt64))
+	h, offset, err := check(ctx, io.NewSectionReader(f.file, 0, math.MaxInt64), func(hash uint64) { f.hashes = append(f.hashes, hash) })
 	if err != nil {
 		return err
 	}
@@ -214,7 +217,7 @@ func (f *File) load(ctx context.Context, pool *engine.Pool, own level.Level) err
 	if f.Strand, err = ids.ParseStrand(h.Strand); err != nil {
 		return errDamaged("names no strand")
 	}
-	f.Made, f.offset, f.count = h.Made, offset, h.Pages
+	f.Made, f.offset = h.Made, offset
 	f.State = &replica.State{Mark: store.Mark{Index: h.Index, Term: h.Term, Position: h.Position, Checksum: pages.Checksum(h.Checksum)}, Config: new(wire.Config)}
 	if wire.Unmarshal(h.Config, f.State.Config) != nil || len(f.State.Council().GetDevices()) == 0 {
 		return errDamaged("names no storage devices")
@@ -231,11 +234,14 @@ func (f *File) load(ctx context.Context, pool *engine.Pool, own level.Level) err
 }
 
 // Count implements [pages.Source].
-func (f *File) Count() uint32 { return f.count }
+func (f *File) Count() uint32 { return uint32(len(f.hashes)) }
 
 // Read implements [pages.Source].
 func (f *File) Read(n uint32, dst *pages.Page) error {
 	_, err := f.file.ReadAt(dst[:], f.offset+int64(n)*pages.Size)
+	if errors.Is(err, io.EOF) || err == nil && (n >= f.Count() || pages.Hash(dst) != f.hashes[n]) {
+		return failure.New(failure.Invalid, "the backup has changed since it was checked: try again with a copy that nothing writes to")
+	}
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -33,16 +34,22 @@ type Backup struct {
 	// Overrule has it adopted though the strand has gone on without its last commits, and has made others.
 	Overrule bool
 
-	// Member is the one that the device acts for, unless it has never joined. Known is what it knows of removals.
+	// Member is the one that the device acts for, unless it has never joined. Known is its own roster or outline, or nil.
 	Member string
-	Known  roster.Removals
+	Known  *roster.Roster
 	// Serving says that the device is the only voter, and is working.
 	Serving bool
 
 	// overruled is the first council of the history that the file has been preferred to, or nil.
 	overruled *wire.Council
 	// reports has what each device in reach says of removals.
-	reports map[ids.Device]roster.Removals
+	reports map[ids.Device]report
+}
+
+type report struct {
+	roster.Removals
+	// refusal says why the device won't tell. An outline is often older than the asker's right, so only [failure.Removed] is evidence.
+	refusal error
 }
 
 func historyOf(c *wire.Council) *wire.Council { return council.Renumbered(c, 0) }
@@ -68,8 +75,18 @@ func (s Survivor) turnToBackup(ctx context.Context) error {
 			return cmp.Or[error](err, failure.New(failure.Invalid, "the strand is working, and holds all that the backup does, so it needs no recovery. To go back, restore an export"))
 		}
 	}
-	councils := s.Backup.State.Config.GetCouncils()
+	councils, known := s.Backup.State.Config.GetCouncils(), s.Backup.Known
+	isGivenUp := func(c *wire.Council) bool {
+		return council.IsRecovery(c) && known.ChoiceAgainst(council.History(c)) != nil
+	}
+	if known != nil && !s.Backup.Overrule && slices.ContainsFunc(councils, isGivenUp) { // which began later, and so would pass for further
+		return failure.New(failure.Invalid, "the strand was not recovered, since the backup is from a history that an admin has given up for this device's. "+
+			"Do without it, or use another. To go on from it all the same, and lose the commits of the chosen history, add --overrule")
+	}
 	if move, ok := s.MoveAlong(councils, func(ids.Device) bool { return true }); ok && council.Compare(move.To, move.From) > 0 {
+		if !s.mayRecover(s.Backup.State.Roster) && !MayRecover(known, s.authority()) { // while nothing has changed
+			return ErrNotAdmin
+		}
 		move.Relays = s.Backup.State.Roster.Relays
 		if err := s.Leave(move); err != nil {
 			return err
@@ -89,7 +106,10 @@ func (s Survivor) seek() {
 // prefersBackup compares the file with the replica. parts says that it is to be adopted, though the replica holds commits that it lacks.
 func (s Survivor) prefersBackup(ctx context.Context) (prefers, parts bool, _ error) {
 	b, own := s.Backup, s.Replica.State()
-	if own.Roster == nil || own.Damaged {
+	if own.Roster != nil && own.Damaged && !own.Diverged && !b.Overrule && own.Position > b.State.Position {
+		return false, false, failure.New(failure.Invalid, "the strand was not recovered, since this device's copy has commits up to position %d that the backup lacks, and is damaged. "+
+			"Bring another copy within reach. Or to go on from the backup, add --overrule: what can be read of this one is then saved to a file", own.Position)
+	} else if own.Roster == nil || own.Damaged {
 		return true, own.Roster != nil, nil
 	}
 	head, err := s.Replica.Draft()
@@ -111,6 +131,11 @@ func (s Survivor) prefersBackup(ctx context.Context) (prefers, parts bool, _ err
 		return holdsReplica && isAhead, false, nil
 	case holdsReplica:
 		return true, false, nil
+	}
+	// Only so many tenures are kept. A state from before them all can be placed only by its history and index.
+	tenure, err := sequencer.State{Pages: head, Position: b.State.Position}.Tenure(s.Replica.Pool)
+	if file := (aside{history: b.State.History(), point: b.State.Point()}); err != nil || tenure == 0 && b.State.Position < head.Position && file.isWithin(head) {
+		return false, false, err
 	}
 	isLater := council.Compare(historyOf(b.State.Council()), historyOf(own.Council())) > 0 && !b.Serving
 	recovery := council.SinceRecovery(own.Config.GetCouncils())
@@ -150,18 +175,50 @@ func (s Survivor) draft(ctx context.Context) (_ *replica.Draft, parts bool, err 
 }
 
 // hear adds to what the devices have said before.
-func (b *Backup) hear(reports map[ids.Device]roster.Removals) {
-	if b != nil {
-		maps.Copy(b.reports, reports)
+func (b *Backup) hear(reports map[ids.Device]report) {
+	for d, r := range reports {
+		if _, hasSpoken := b.reports[d]; r.refusal == nil || !hasSpoken {
+			b.reports[d] = r
+		}
 	}
 }
 
-// askRemovals returns what every device in reach knows of removals, if there is a backup.
-func (s Survivor) askRemovals(ctx context.Context) map[ids.Device]roster.Removals {
+// untold describes the devices that have refused to tell.
+func (b *Backup) untold(r *roster.Roster) (names []string) {
+	for _, d := range slices.SortedFunc(maps.Keys(b.reports), ids.Device.Compare) {
+		if b.reports[d].refusal != nil && !b.dismisses(r.Devices[d]) {
+			names = append(names, r.Describe(d))
+		}
+	}
+	return names
+}
+
+// maxKeepers bounds the devices that one report can have a survey ask.
+const maxKeepers = 256
+
+// latecomers lists the storage and admins' devices that some report has, and the roster lacks. They may hold all that came after it.
+func (s Survivor) latecomers() []ids.Device {
 	if s.Backup == nil {
 		return nil
 	}
-	reports := map[ids.Device]roster.Removals{}
+	r, found := s.state().Roster, map[ids.Device]bool{}
+	for witness, report := range s.Backup.reports {
+		for _, id := range report.Keepers[:min(len(report.Keepers), maxKeepers)] {
+			d, err := ids.ParseDevice(id)
+			if _, isKnown := r.Devices[d]; err == nil && !isKnown && d != s.Self && !s.Backup.dismisses(r.Devices[witness]) {
+				found[d] = true
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Keys(found), ids.Device.Compare)
+}
+
+// askRemovals returns what every device in reach knows of removals, if there is a backup.
+func (s Survivor) askRemovals(ctx context.Context) map[ids.Device]report {
+	if s.Backup == nil {
+		return nil
+	}
+	reports := map[ids.Device]report{}
 	s.seek()
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
@@ -170,9 +227,9 @@ func (s Survivor) askRemovals(ctx context.Context) map[ids.Device]roster.Removal
 	for _, d := range s.holders(nil) {
 		asking.Go(func() {
 			reply, err := s.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_Removals{Removals: true}, Warrant: s.warrant()})
-			var report roster.Removals
-			if err == nil && json.Unmarshal(reply.GetBody(), &report) == nil {
-				task.Locked(&mu, func() { reports[d] = report })
+			said := report{refusal: err}
+			if err == nil && json.Unmarshal(reply.GetBody(), &said.Removals) == nil || errors.Is(err, failure.Forbidden) || errors.Is(err, failure.Removed) {
+				task.Locked(&mu, func() { reports[d] = said })
 			}
 		})
 	}
@@ -191,7 +248,8 @@ func (s Survivor) witnessAgainst(r *roster.Roster, d ids.Device) (witness ids.De
 		return witness, false
 	}
 	for _, witness := range slices.SortedFunc(maps.Keys(s.Backup.reports), ids.Device.Compare) {
-		if s.Backup.reports[witness].Took(r.Devices[d]) && !s.Backup.dismisses(r.Devices[witness]) {
+		said := s.Backup.reports[witness]
+		if (said.Took(r.Devices[d]) || d == s.Self && errors.Is(said.refusal, failure.Removed)) && !s.Backup.dismisses(r.Devices[witness]) {
 			return witness, true
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/trust/council"
-	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // A copy can take hours, in which another admin may recover the strand, or a device that the survey missed may return.
@@ -28,7 +27,7 @@ func (s Survivor) lookAgain(ctx context.Context, draft *replica.Draft, surveyed 
 	voters := s.voters()
 	devices := s.holders(voters)
 	answers := make([]progress, len(devices)+1)
-	var reports map[ids.Device]roster.Removals
+	var reports map[ids.Device]report
 	var asking task.Group
 	for i, d := range devices {
 		asking.Go(func() { answers[i] = s.askProgress(ctx, d) })

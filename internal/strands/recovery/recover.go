@@ -37,6 +37,8 @@ type Result struct {
 	FromBackup bool
 	// Removed describes the devices that a recovery with a backup has removed on another device's word.
 	Removed []string
+	// Untold describes the devices that would not tell it of removals, since they don't know this one or its key.
+	Untold []string
 }
 
 // Survivor is an admin's device, or one with an admin's recovery key, that has found no majority. Nothing else may change its replica while it recovers.
@@ -101,7 +103,7 @@ func (s Survivor) warrant() *wire.Signature {
 // Commits that no such replica holds are lost.
 func (s Survivor) Recover(ctx context.Context) (Result, error) {
 	if s.first = s.Voters.Voters(); s.Backup != nil {
-		s.errand, s.Backup.reports = ids.NewStrand(), map[ids.Device]roster.Removals{s.Self: s.Backup.Known}
+		s.errand, s.Backup.reports = ids.NewStrand(), map[ids.Device]report{s.Self: {Removals: s.Backup.Known.Removals()}}
 		defer s.Network.DropCircle(s.errand)
 		if err := s.turnToBackup(ctx); err != nil {
 			return Result{}, err
@@ -282,12 +284,19 @@ func (s Survivor) startHistory(ctx context.Context, head *replica.Draft, parts b
 		if n, result.Removed, err = s.renewal(r); err != nil {
 			return err
 		}
+		result.Untold = s.Backup.untold(r)
 		n.Position, n.Applied = next.GetOrigin(), head.Index
 		renew = func(sys programs.System) error { return n.Recover(sys, seat) }
 	}
 	if parts {
 		if err := head.Try(renew); err != nil { // which may yet refuse
 			return err
+		}
+		// An abandoned log is not replayed, and a recovery that is repeated after a crash must still find the removals in it.
+		if s.Replica.State().Usable() {
+			if _, err := s.Replica.Pages().Checkpoint(); err != nil {
+				return err
+			}
 		}
 		s.Replica.Diverge(errors.New("the strand goes on from a backup"))
 		if err := s.Abandon(ctx); err != nil {

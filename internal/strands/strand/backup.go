@@ -37,9 +37,8 @@ func (s *Strand) WriteBackup(ctx context.Context, r *localtxn.Reading, to io.Wri
 
 // brief tells a recovery what the device knows beside the backup.
 func (h *histories) brief(b *recovery.Backup) {
-	r := h.KnownState().Roster
-	if b.Known = r.Removals(); r != nil {
-		b.Member = r.Devices[h.Device.Self].Member
+	if b.Known = h.KnownState().Roster; b.Known != nil {
+		b.Member = b.Known.Devices[h.Device.Self].Member
 	}
 	if b.Member == "" && h.Joined() {
 		b.Member = h.Membership().GetMember()

@@ -90,6 +90,10 @@ func (h *histories) recover(ctx context.Context, o RecoverOptions) (Recovery, er
 	history := h.History()
 	if o.Backup != nil {
 		h.brief(o.Backup)
+		// A command that is repeated, as after a crash or with a later file, has the key that the first has used up.
+		if r := o.Backup.Known; o.Key != nil && h.hasRecovered() && recovery.MayRecover(r, h.Device.Self) && !r.MayRecover(ids.DeviceOf(o.Key)) {
+			o.Key = nil
+		}
 	}
 	if err := h.checkRecoverable(ctx, o); err != nil {
 		return Recovery{}, err
@@ -131,6 +135,12 @@ func (h *histories) recover(ctx context.Context, o RecoverOptions) (Recovery, er
 		err = failure.Unfinished(err, "this device has moved to the history that it meant to go on from, but has not finished the recovery: %v", err)
 	}
 	return result, err
+}
+
+// hasRecovered reports whether this device began the replica's history.
+func (h *histories) hasRecovered() bool {
+	since := council.SinceRecovery(h.Replica.State().Config.GetCouncils())
+	return len(since) > 0 && council.Founder(since[0]) == h.Device.Self
 }
 
 func (h *histories) checkRecoverable(ctx context.Context, o RecoverOptions) error {

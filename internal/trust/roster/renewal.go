@@ -16,6 +16,8 @@ type Removals struct {
 	// Devices has the position at which each was removed.
 	Devices map[string]uint64 `json:"devices"`
 	Members []string          `json:"members"`
+	// Keepers are the storage and admins' devices that remain, of which the other roster may lack some.
+	Keepers []string `json:"keepers"`
 }
 
 // Removals lists everyone who has been removed. r may be nil.
@@ -27,6 +29,8 @@ func (r *Roster) Removals() Removals {
 	for id, d := range r.Devices {
 		if d.Removed {
 			all.Devices[id.String()] = d.Since
+		} else if d.Storage || r.Members[d.Member].Caps.Has(caps.Admin) {
+			all.Keepers = append(all.Keepers, id.String())
 		}
 	}
 	for id, m := range r.Members {
