@@ -53,6 +53,25 @@ Only the last was built. The second was weighed on paper.
 
 **A wrong guess.** An admin's device that joined after the backup can recover from it, and I expected members to follow as usual. Those that know when it joined refuse: a right given after the adopted index doesn't count, which stops a former admin's old recovery from coming to life. That rule stays, so they need `join --overrule`, and the result says so.
 
+## What a second reader found
+
+Each has a test in `tests/recovery/oldbackup_test.go`.
+
+| Fault | Rule now |
+|---|---|
+| A history that was given up began later than the chosen one, so its backup passed for further. The device left the chosen history before it had asked anybody | A choice that the device knows of refuses the file |
+| That move also came before the check of authority, so a member who was refused had given up a good copy | The check comes first |
+| A file that was overwritten in place during the survey was adopted as it then stood | Each page's hash is kept from the check. That is 16 MB for 8 GiB |
+| One damaged page made the backup win, however old it was | It needs `--overrule` |
+| After 1,024 tenures an ancestor looked like a fork. The error advised `--overrule`, which went back to the file | Its history and index place it |
+| An admin's device that joined after the backup was never asked, though a phone in reach knew of it | Answers name the storage and admins' devices |
+| A power cut during `--overrule` left pages from before the last removals, and a log that is never replayed. The repeat let those devices back in | A checkpoint comes first |
+| A repeat of the command failed on the key that the first had used | The device that recovered goes by its own right |
+
+**A wrong guess.** A phone with no copy tells a key that it doesn't know nothing of removals, and that went unreported. The first fix stopped the recovery, as a copy's refusal does. Two unrelated tests then stopped too, since an outline is renewed only when it is needed, and often lacks a recent admin. With thousands of phones no recovery would end. So only "you were removed" stops it, and the result names the others.
+
+Nothing was found with forgotten keys across a backup, or with a pool that had replaced every host since. False answers to `removals` were only read, and not tried.
+
 ## Who may make one
 
 Every replica has these same pages, so no rule here keeps a secret from a member who reads its own disk. Admins and storage devices may, since theirs are the copies that `recover` takes unasked.

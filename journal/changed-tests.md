@@ -515,27 +515,29 @@ Models that had made none of these changes judged them, by reading unless a row 
 
 | Was | Is | Verdict |
 |---|---|---|
-| `TestAnExportThatIsRestoredAfterARecoveryPaysNothingTwice` | `TestABackupPaysNothingTwice`. Its case of a waived dump now demands only that the waiver works, in `TestLostCommitsAreNotRestoredWithoutTheirKeys` | Not yet judged |
-| `TestARestoredWriteWhoseVerdictWasNeverHeardDoesNotRunAgain` | `TestABackedUpWriteWhoseVerdictWasNeverHeardDoesNotRunAgain` | Not yet judged |
-| `TestARestoredWriteOfAMemberWhoseAdmissionWasLostIsNotCalledRejected`, `TestARestoredKeyHoldsForADeviceThatCameBackAsANewMember`, `TestARestoredKeyHoldsForAKnownMembersDeviceThatCameBackAsANewMember` | `TestABackupKeepsTheAdmissionAndTheKeysOfADeviceThatTheRecovererNeverKnew`. The device keeps its member, and so needs no link | Not yet judged |
-| `TestADirectWriteInDoubtIsNotCalledRejectedBesideItsRestoredRows` | `TestADirectWriteInDoubtIsNotCalledRejectedBesideItsRecoveredRows` | Not yet judged |
-| `TestAKeyThatIsWithdrawnBeforeItsRowsAreRestoredIsNotCalledRejected` | `TestAKeyThatIsWithdrawnBeforeItsRowsAreRecoveredIsNotCalledRejected` | Not yet judged |
-| `TestAResentWriteIsCalledRejectedOnlyIfNoRestoreMayHoldIt`, `TestAnUnheardWriteThatARecoveryRejectsIsInDoubtOnceItsFileIsRestored` | `TestAWriteThatARecoveryRejectsHasCommittedOnceItsBackupIsAdopted`. The first one's case that began by restoring an earlier lost export can't be set up | Not yet judged |
-| `TestAWriteIsInDoubtIfItsUndoingBringsBackAFileThatHeldIt` | `TestAWriteThatARecoveryRanAgainCountsOnceWhenItsBackupIsAdopted`. No export of this history can now hold a lost write, but by the waiver | Not yet judged |
-| `TestTheRecoverersQueuedWritesWaitForTheRestoreOfANewerExport` | `TestTheRecoverersQueuedWritesCommitOnTopOfTheBackup`. Nothing has to wait now, so its three other ways of ending the wait are gone | Not yet judged |
-| `TestAnExportOfThePastHoldsBackNoLaterWrite`, `TestAnExportOfTheMiddleOfABatchHoldsBackNoLaterWrite` (expected to fail) | `TestNoExportOfALostPastIsRestoredAndNoLaterWriteIsHeldBack` | Not yet judged |
-| `TestADirectWriteThatIsRestoredAfterARecoveryKeepsItsKey` | `TestADirectWriteInABackupKeepsItsKey`. A rejection's key now holds too | Not yet judged |
-| `TestAnExportPassesOnWhatARestoreBroughtBack`, and the script `second-restore-forgets-a-phones-first-member.py` | `TestTwoRecoveriesFromBackupsPayNothingTwice`, in four orders | Not yet judged |
-| `TestARestoredWriteOfAnEarlierRunDoesNotRunAgainFromABackup` | `TestABackedUpWriteOfAnEarlierRunDoesNotRunAgainFromARestoredPhone` | Not yet judged |
-| `TestALostWriteThatALaterOnePassedOverIsNotCalledRejectedBesideItsRows` | The same name, in both orders | Not yet judged |
-| `TestARestoreKeepsTheKeysOfAMemberWhoJoinsAgainByTheSameLink` | `TestAMembersKeysOutlastItsUsedLinkInABackup`. The link stays used | Not yet judged |
-| `TestADismissedWriteIsNotCalledRejectedBesideItsRestoredRows` | `TestADismissedWriteIsNotCalledRejectedBesideItsRecoveredRows` | Not yet judged |
-| `TestLostCommitsAreNotRestoredWithoutTheirKeys` | The same name. It demands the refusal of any such export, whole, dumped or edited | Not yet judged |
-| `TestAnExportOfAnotherHistorySaysNothingOfWhatItHolds`, `TestARestoreOfAnotherHistorysFileDoesNotKeepThisOnesLastMigration` | The same names. Each demands the refusal, and then its old result under the waiver | Not yet judged |
-| `TestAQueuedWriteAfterALeapIsNotPaidTwiceByARestoreOnTheChosenRecovery` | The same name and sum. It demands the refusal | Not yet judged |
-| `TestAQueuedWriteCountsOnceInAnyOrderOfTheWorstDay` | Its 12 seeds make the same draws, and accept only that refusal from a restore. In `TestAQueuedWriteCountsOnceOnTheWorstDayWithBackups`, 12 more recover from a backup, at once or after a recovery without it | Not yet judged |
-| `TestAListOfKeysSaysFromWhereItIsWhole`, `TestAnExportThroughTheAPIHasItsKeys` | Deleted with the lists | Not yet judged |
-| `TestAnExportOverHTTPListsEachRunsWritesAndItsKeys` | `TestAnExportOverHTTPBearsItsMark` | Not yet judged |
+| `TestAnExportThatIsRestoredAfterARecoveryPaysNothingTwice` | `TestABackupPaysNothingTwice`. Its case of a waived dump now demands only that the waiver works, in `TestLostCommitsAreNotRestoredWithoutTheirKeys` | Stricter for the export: the same three writes and sum, and the first commit's position. **The dump's case was looser,** since nothing counted payments after a waiver. `TestAWaivedDumpPaysNoQueuedWriteTwice` now does. The rest of that case can't come back, by the new rule: a waived file lists no keys, so a direct repeat runs, as the refusal warns, and a later queued write may be `maybe_undone` |
+| `TestARestoredWriteWhoseVerdictWasNeverHeardDoesNotRunAgain` | `TestABackedUpWriteWhoseVerdictWasNeverHeardDoesNotRunAgain` | Stricter. It demands `committed`, and then the old `maybe_undone` after a dump |
+| `TestARestoredWriteOfAMemberWhoseAdmissionWasLostIsNotCalledRejected`, `TestARestoredKeyHoldsForADeviceThatCameBackAsANewMember`, `TestARestoredKeyHoldsForAKnownMembersDeviceThatCameBackAsANewMember` | `TestABackupKeepsTheAdmissionAndTheKeysOfADeviceThatTheRecovererNeverKnew`. The device keeps its member, and so needs no link | Stricter. The repeat, the withdrawal, the count with a queued repeat and another member's use of the key are all kept, for both kinds of device, with the true position |
+| `TestADirectWriteInDoubtIsNotCalledRejectedBesideItsRestoredRows` | `TestADirectWriteInDoubtIsNotCalledRejectedBesideItsRecoveredRows` | Stricter. Both orders stay, and end with `committed` |
+| `TestAKeyThatIsWithdrawnBeforeItsRowsAreRestoredIsNotCalledRejected` | `TestAKeyThatIsWithdrawnBeforeItsRowsAreRecoveredIsNotCalledRejected` | Stricter. The second withdrawal must give the first commit's position |
+| `TestAResentWriteIsCalledRejectedOnlyIfNoRestoreMayHoldIt`, `TestAnUnheardWriteThatARecoveryRejectsIsInDoubtOnceItsFileIsRestored` | `TestAWriteThatARecoveryRejectsHasCommittedOnceItsBackupIsAdopted`. The first one's case that began by restoring an earlier lost export can't be set up | Stricter for the two cases that remain. The third needs a restore that is now refused |
+| `TestAWriteIsInDoubtIfItsUndoingBringsBackAFileThatHeldIt` | `TestAWriteThatARecoveryRanAgainCountsOnceWhenItsBackupIsAdopted`. No export of this history can now hold a lost write, but by the waiver | **Looser,** since the waiver still allows that order. The old test is back beside the new one, with the waiver and its old demands, and passes |
+| `TestTheRecoverersQueuedWritesWaitForTheRestoreOfANewerExport` | `TestTheRecoverersQueuedWritesCommitOnTopOfTheBackup`. Nothing has to wait now, so its three other ways of ending the wait are gone | As strict. The sum is the same, and the wait that the other cases ended is gone from the product |
+| `TestAnExportOfThePastHoldsBackNoLaterWrite`, `TestAnExportOfTheMiddleOfABatchHoldsBackNoLaterWrite` (expected to fail) | `TestNoExportOfALostPastIsRestoredAndNoLaterWriteIsHeldBack` | Stricter. The case of one batch no longer pins a fault, and both writes must commit, once each |
+| `TestADirectWriteThatIsRestoredAfterARecoveryKeepsItsKey` | `TestADirectWriteInABackupKeepsItsKey`. A rejection's key now holds too | Stricter. Each use of the key has its exact answer. The rejected write's guard would pass by the time of its repeat, so only the key can refuse it |
+| `TestAnExportPassesOnWhatARestoreBroughtBack`, and the script `second-restore-forgets-a-phones-first-member.py` | `TestTwoRecoveriesFromBackupsPayNothingTwice`, in four orders | Stricter. The old faults are one of its orders, with one more lost write |
+| `TestARestoredWriteOfAnEarlierRunDoesNotRunAgainFromABackup` | `TestABackedUpWriteOfAnEarlierRunDoesNotRunAgainFromARestoredPhone` | As strict. The faults and the sum are the same |
+| `TestALostWriteThatALaterOnePassedOverIsNotCalledRejectedBesideItsRows` | The same name, in both orders | Stricter. It demands `committed` for both writes, and now counts the payments |
+| `TestARestoreKeepsTheKeysOfAMemberWhoJoinsAgainByTheSameLink` | `TestAMembersKeysOutlastItsUsedLinkInABackup`. The link stays used | **Looser.** It dropped the second voter, without which the link ends anyway, and took any error for the refusal. It now has both back |
+| `TestADismissedWriteIsNotCalledRejectedBesideItsRestoredRows` | `TestADismissedWriteIsNotCalledRejectedBesideItsRecoveredRows` | Stricter. It demands `committed`, and that nothing is listed again |
+| `TestLostCommitsAreNotRestoredWithoutTheirKeys` | The same name. It demands the refusal of any such export, whole, dumped or edited | Stricter. It refuses more kinds of file, and still demands that an older one is restored |
+| `TestAnExportOfAnotherHistorySaysNothingOfWhatItHolds`, `TestARestoreOfAnotherHistorysFileDoesNotKeepThisOnesLastMigration` | The same names. Each demands the refusal, and then its old result under the waiver | Stricter |
+| `TestAQueuedWriteAfterALeapIsNotPaidTwiceByARestoreOnTheChosenRecovery` | The same name and sum. It demands the refusal | As strict. The refusal takes the place of the guess, and the sum is the same |
+| `TestAQueuedWriteCountsOnceInAnyOrderOfTheWorstDay` | Its 12 seeds make the same draws, and accept only that refusal from a restore. In `TestAQueuedWriteCountsOnceOnTheWorstDayWithBackups`, 12 more recover from a backup, at once or after a recovery without it | **Looser.** Any restore could be refused, and any backup called needless, so a product that refused them all would have passed. It now demands each refusal exactly when the file's position calls for it, and passes on the same seeds |
+| `TestAListOfKeysSaysFromWhereItIsWhole`, `TestAnExportThroughTheAPIHasItsKeys` | Deleted with the lists | Sound. They tested only the lists |
+| `TestAnExportOverHTTPListsEachRunsWritesAndItsKeys` | `TestAnExportOverHTTPBearsItsMark` | As strict for what a mark still has. It compares it with that of the node's own export, as before |
+| The lab's new fault `recover-from-backup` waited for its stopped members | It [names them as lost](backups.md#measured), since the wait took 29 s of a request's 30 | **Looser.** The product was mended first, but nothing then timed that wait. `TestARecoveryFromABackupWaitsUnderHalfAMinuteForSleepingMembers` now does, with the same limit, on the virtual clock |
+| That fault loaded the surviving nodes a second time | It loads only the new device | As strict. The test was wrong, since it audited while a load that it couldn't stop went on. The survivors' first load lasts until the audit, and no check changes |
 
 ### A pool's address
 
@@ -572,8 +574,8 @@ Models that had made none of these changes judged them, by reading unless a row 
 
 | Change | Why, and what replaces it | Verdict |
 |---|---|---|
-| The `long_faults` step runs three faults for every four cores, and not all at once. Its faults, seeds, rates and limits are the same | It has 8 cores, where it had 32. With all 13 on four cores, `evict` and `full-hosts` [failed](ci-lanes.md#what-went-wrong) | not yet judged |
-| The race step runs three tests for every four cores, where it ran one for two. Every step has 4 or 8 cores | [Steps run side by side](ci-lanes.md). No test's limits, timing, workload or seed changed | not yet judged |
+| The `long_faults` step runs three faults for every four cores, and not all at once. Its faults, seeds, rates and limits are the same | It has 8 cores, where it had 32. With all 13 on four cores, `evict` and `full-hosts` [failed](ci-lanes.md#what-went-wrong) | As strict as the release: a fault has 1.3 cores, where it had 2.5, though fewer share the disk. But the number was chosen after two failures at 0.3 cores that nobody traced, so those are now an [open lead](open-leads.md#not-traced) |
+| The race step runs three tests for every four cores, where it ran one for two. Every step has 4 or 8 cores | [Steps run side by side](ci-lanes.md). No test's limits, timing, workload or seed changed | As strict. Tests have less processor each, and a race after `PASS` still fails the step by the exit status. With 4 or 8 threads for 32, an order that needs more at once is rarer |
 
 ### The lab's leaps and admins, and a hung disk
 

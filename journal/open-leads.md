@@ -34,6 +34,7 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 
 ## Not traced
 
+- With 13 long faults on four cores, `evict` and `full-hosts` [made no progress for 90 s](ci-lanes.md#what-went-wrong).
 - Of two [storms on one cluster](storm.md#the-third-cluster), the first refused payments for 7 s and the second none. We don't know if the code, the machines or the strands' size made it so.
 - A join got no answer in 31 s, [partly while the machine stood still](closing-the-losses.md#what-found-the-new-faults) (`strandlab faults`, seed 270105).
 - A former fellow can have a host that deleted a strand list it again, empty and within its creator's quota, since a ticket's date of joining is not signed. That is from reading.
@@ -46,6 +47,7 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 
 ## Wrong refusals and messages
 
+- By reading, `recover --from` asks for `--overrule` if the device's own copy is over 1,024 tenures older than the backup. It also says that a recovered strand holds all that a backup does, if that adds only withdrawals or rejections.
 - An overloaded API learns one patience for all the clients that state none. One that hangs up early has the others told after 0.4 s for a minute, which slows a flood less. Requests that bypass the gate teach it nothing. That is from reading.
 - A storage device held a payment and a remote read for 25 s, and then said `catching_up`, though it was current all the while (`strandlab faults`, seed 44001, on a machine at three times its load). A remote read no longer passes on a voter's `catching_up`, but the wait is not traced.
 - With no network, `--expires` [goes by the device's clock](bugs/expires-by-wrong-clock.md), as `invitations` always does.
