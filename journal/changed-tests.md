@@ -490,24 +490,24 @@ Models that had made none of these changes judged them, by reading unless a row 
 
 | Change | Why, and what replaces it | Verdict |
 |---|---|---|
-| `TestARelayThatIsThreeSecondsAwayWitnessesAnOnlyVoter`, `TestAnOnlyVoterThatIsRolledBackWithNoMarkInReachLosesNoCommit` and `TestAnOnlyVoterThatIsCutOffFromItsRelaysAndItsCloneSpendACreditOnce` are no longer expected to fail | They demand the refusal | not yet judged |
-| Those, and every other case of an only voter in `receipts_test.go`, give the strand a second device | A strand of one device now commits alone, so **its rollback within a mark's lag is no longer noticed.** The tests are `TestAnOnlyVoterThatIsRolledBackPastItsLastAnswerIsNoticed`, `TestAnOnlyVoterThatLosesPowerAtAnyMomentOfACommitGoesOn`, `TestAMachineThatIsResumedFromItsMemoryFindsItsLaterMark`, `TestAMachineThatIsResumedBetweenReadingAndFilingItsMarkIsNoticed`, `TestAnOnlyVotersFirstCallAfterARestartWaitsForADistantRelay`, `TestAnOnlyVoterWaitsForARelayThatAnswersWithinTwoSeconds`, `TestAnOnlyVoterAsksADistantRelayThoughANearOneHasAnswered` and `TestAnOnlyVoterThatItsRelayHasAccusedRefusesInTime` | not yet judged |
-| Two cases of `TestAnOnlyVoterThatIsRolledBackPastItsLastAnswerIsNoticed` demand a refusal during the outage, where they demanded a commit | The new rule | not yet judged |
-| `TestAnOnlyVoterWaitsForARelayThatAnswersWithinTwoSeconds` demands that a commit takes two of the mock's delays, for three | The mark is no longer read first, and a filing takes two there | not yet judged |
-| `TestAnOnlyVoterWaitsOnceForRelaysThatAreGone` is deleted | It demanded the fallback. `TestAStrandOfOneDeviceNeedsNoRelay` allows no wait at all, and `TestAnOnlyVoterWithNoRelayInReachRefusesForGoodAndQueues` has the other strands | not yet judged |
-| `TestAnOnlyVotersBackupWaitsForTheRelayThatSawItsLaterWork` has the original refuse until its relays are back | It has rebooted with two of three down | not yet judged |
-| `TestAMemberThatSharesARelayWithAMajorityCommits` vouches for an only voter once the upheaval is over | In seed 5 it has lost power, and listed relays stay dead | not yet judged |
-| `openSaving`, in `tests/history`, vouches for an only voter at its start | Its relay keeps no marks, so the start would wait, and the tests could not roll it back unnoticed | not yet judged |
-| `TestTheFateOfADisk` also demands `Unmarked` | A new field | not yet judged |
-| The simulator and `strandlab faults` (`only-voter-rollback`) roll an only voter back | They never did. Their checks are the same | not yet judged |
+| `TestARelayThatIsThreeSecondsAwayWitnessesAnOnlyVoter`, `TestAnOnlyVoterThatIsRolledBackWithNoMarkInReachLosesNoCommit` and `TestAnOnlyVoterThatIsCutOffFromItsRelaysAndItsCloneSpendACreditOnce` are no longer expected to fail | They demand the refusal | Stricter. Each demanded the loss, and now demands its refusal. Two also demand it after a second start, or once the relays are back |
+| Those, and every other case of an only voter in `receipts_test.go`, give the strand a second device | A strand of one device now commits alone, so **its rollback within a mark's lag is no longer noticed.** The tests are `TestAnOnlyVoterThatIsRolledBackPastItsLastAnswerIsNoticed`, `TestAnOnlyVoterThatLosesPowerAtAnyMomentOfACommitGoesOn`, `TestAMachineThatIsResumedFromItsMemoryFindsItsLaterMark`, `TestAMachineThatIsResumedBetweenReadingAndFilingItsMarkIsNoticed`, `TestAnOnlyVotersFirstCallAfterARestartWaitsForADistantRelay`, `TestAnOnlyVoterWaitsForARelayThatAnswersWithinTwoSeconds`, `TestAnOnlyVoterAsksADistantRelayThoughANearOneHasAnswered` and `TestAnOnlyVoterThatItsRelayHasAccusedRefusesInTime` | As strict for strands of two devices. **Looser for a strand of one,** by the new rule, and it can't be otherwise while that commits offline. `TestAStrandOfOneDeviceNoticesARollbackOfMoreThanItsLastMoments` now bounds that at 1.2 s |
+| Two cases of `TestAnOnlyVoterThatIsRolledBackPastItsLastAnswerIsNoticed` demand a refusal during the outage, where they demanded a commit | The new rule | Stricter for safety. The rollback and its check are the same, and the refusal must be prompt and final |
+| `TestAnOnlyVoterWaitsForARelayThatAnswersWithinTwoSeconds` demands that a commit takes two of the mock's delays, for three | The mark is no longer read first, and a filing takes two there | As strict. The bound is still the least time in which a mark can be taken, so a commit that skips it fails |
+| `TestAnOnlyVoterWaitsOnceForRelaysThatAreGone` is deleted | It demanded the fallback. `TestAStrandOfOneDeviceNeedsNoRelay` allows no wait at all, and `TestAnOnlyVoterWithNoRelayInReachRefusesForGoodAndQueues` has the other strands | As strict. The first allows no wait where the old one allowed 2.5 s, and the second demands the opposite rule |
+| `TestAnOnlyVotersBackupWaitsForTheRelayThatSawItsLaterWork` has the original refuse until its relays are back | It has rebooted with two of three down | Stricter. It adds a refusal, and still demands the commit |
+| `TestAMemberThatSharesARelayWithAMajorityCommits` vouches for an only voter once the upheaval is over | In seed 5 it has lost power, and listed relays stay dead | Was looser: it vouched for every only voter, which would hide one that waits for nothing. It now vouches only for one that refuses while a listed relay is dead or blocked |
+| `openSaving`, in `tests/history`, vouches for an only voter at its start | Its relay keeps no marks, so the start would wait, and the tests could not roll it back unnoticed | As strict. It changes only the set-up of an unnoticed rollback, and no check |
+| `TestTheFateOfADisk` also demands `Unmarked` | A new field | Stricter |
+| The simulator and `strandlab faults` (`only-voter-rollback`) roll an only voter back | They never did. Their checks are the same | Stricter. These are added faults |
 
 ### Relays' names
 
 | Change | Verdict |
 |---|---|
-| `TestAConnectionFollowsItsRelaysName` and `TestADeviceTakesLeaveOfTheAddressThatANameHasLeft` have the relay's key answer at the new address before they demand the move and the goodbye, since moving sooner was [the fault](relay-names.md). The second also demands that nothing is sent before. The first counts two look-ups, one for each family | Not yet judged |
-| `TestARefusedStreamLeadsToANamesNextIPAddress` and `TestASilentStreamLeadsToANamesNextIPAddress` have the first IP address take connections, where a name that can't be looked up made the first dial fail. A dial now passes a closed port by itself, so they would have passed untested | Not yet judged |
-| Mechanical: the arguments of `datagram.Dial` and `announced`; the fake resolver of `relayconn` answers only for IPv4; `check` in `mesh` is shared | Not yet judged |
+| `TestAConnectionFollowsItsRelaysName` and `TestADeviceTakesLeaveOfTheAddressThatANameHasLeft` have the relay's key answer at the new address before they demand the move and the goodbye, since moving sooner was [the fault](relay-names.md). The second also demands that nothing is sent before. The first counts two look-ups, one for each family | Stricter. The same move and the same two packets are demanded, and none before |
+| `TestARefusedStreamLeadsToANamesNextIPAddress` and `TestASilentStreamLeadsToANamesNextIPAddress` have the first IP address take connections, where a name that can't be looked up made the first dial fail. A dial now passes a closed port by itself, so they would have passed untested | As strict. The first address now takes the connection, so only the rotation can pass. The counts of dials are the same |
+| Mechanical: the arguments of `datagram.Dial` and `announced`; the fake resolver of `relayconn` answers only for IPv4; `check` in `mesh` is shared | As strict. No assertion changes |
 
 ### Restores and backups
 
@@ -543,15 +543,15 @@ Models that had made none of these changes judged them, by reading unless a row 
 
 | Change | Why, and what replaces it | Verdict |
 |---|---|---|
-| `known-issues/pools/one-quick-relay-of-three-leads-to-a-rival.py` is deleted | `TestOneQuickRelayOfThreeLeadsToNoRival` plays it on the real transport with a virtual clock, and demands the refusal | not yet judged |
-| `TestAPoolsAddressOutlastsItsRelayOnANodeThatHasTheNewOne` becomes `TestAPoolWhoseRelayHasGoneNeedsItsNewAddress` | It demanded that an address works with none of its relays, which the rule now forbids. It demands the refusal, and that the new address works | not yet judged |
+| `known-issues/pools/one-quick-relay-of-three-leads-to-a-rival.py` is deleted | `TestOneQuickRelayOfThreeLeadsToNoRival` plays it on the real transport with a virtual clock, and demands the refusal | As strict. It has the same three relays, a longer delay and a cut besides, and three tries. It no longer runs real processes |
+| `TestAPoolsAddressOutlastsItsRelayOnANodeThatHasTheNewOne` becomes `TestAPoolWhoseRelayHasGoneNeedsItsNewAddress` | It demanded that an address works with none of its relays, which the rule now forbids. It demands the refusal, and that the new address works | Looser in what must work, by the new rule, and stricter in what must be refused. `TestAnAddressWorksBesideOneDeadRelayOfThree` holds the rest |
 
 ### A start on a failing disk
 
 | Change | Why, and what replaces it | Verdict |
 |---|---|---|
-| `TestAPositionOutlastsAKillDuringAFailedSyncOfThePulse` moves from `store` to `replica`, and is no longer expected to fail | The replica decides what is shown. With the same faults, it demands a refusal, that another strand is read, and the commit once the disk works | not yet judged |
-| `TestAPositionOutlastsARestartWhileSyncsFailAndAPowerCut` demands a refusal while syncs fail, where it demanded the older state | The new rule. What it demands afterwards is the same | not yet judged |
+| `TestAPositionOutlastsAKillDuringAFailedSyncOfThePulse` moves from `store` to `replica`, and is no longer expected to fail | The replica decides what is shown. With the same faults, it demands a refusal, that another strand is read, and the commit once the disk works | Stricter. It demanded the fault, and now demands its absence, and that the refusal is no wider or longer than needed |
+| `TestAPositionOutlastsARestartWhileSyncsFailAndAPowerCut` demands a refusal while syncs fail, where it demanded the older state | The new rule. What it demands afterwards is the same | As strict. No older state may be shown now, and the checks after the cut are the same |
 
 ### The ledger
 
@@ -592,3 +592,10 @@ Models that had made none of these changes judged them, by reading unless a row 
 | Change | Why, and what replaces it | Verdict |
 |---|---|---|
 | The API's `TestOutbox` demands that a repeat under a key gets the first commit's position, where it demanded the same id | A repeat is merged only with an entry that has no verdict, so the old line failed whenever the commit came first. The balance must still change once | Not yet judged |
+
+### Turning points of witnesses
+
+| Change | Why, and what replaces it | Verdict |
+|---|---|---|
+| `TestAMemberThatSharesARelayWithAMajorityCommits` vouches only for an only voter that refuses while one of its relays is out of reach | It vouched for any. Its seeds, faults and limits are the same | not yet judged |
+| Mechanical: `outliveHostsAt` calls `outliveHostsAfter`, and `newTown` keeps its relay's host | New tests need them | not yet judged |
