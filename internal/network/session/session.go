@@ -85,6 +85,7 @@ type Session struct {
 
 	seal, open cipher.AEAD
 	nonce      [12]byte
+	drawn      [saltSize]byte
 	// salt is saltSize, or 0 with a device of an earlier level.
 	salt   int
 	sealed int
@@ -310,10 +311,9 @@ func (s *Session) nonceOf(packet, salt []byte) []byte {
 // and one repeated nonce gives away GCM's key for tags. Its random numbers may be the same for a while too, unless the
 // hypervisor has told the kernel, so the time is mixed in. See journal/resumed-nonces.md.
 func (s *Session) sealPacket(now time.Time, packet []byte) []byte {
-	var drawn [saltSize]byte
-	rand.Read(drawn[:s.salt])
-	binary.LittleEndian.PutUint32(drawn[:], binary.LittleEndian.Uint32(drawn[:])^uint32(now.UnixNano()))
-	salt := drawn[:s.salt]
+	salt := s.drawn[:s.salt]
+	rand.Read(salt)
+	binary.LittleEndian.PutUint32(s.drawn[:], binary.LittleEndian.Uint32(s.drawn[:])^uint32(now.UnixNano()))
 	s.sealed++
 	return append(s.seal.Seal(packet[:headerSize], s.nonceOf(packet, salt), packet[headerSize:], packet[:headerSize]), salt...)
 }
