@@ -78,7 +78,7 @@ On real relays over the simulated network, with one voter and one relay, and a n
 | **After a week, with ordinary records, as a host files** | Not tried | **Lost** |
 
 Of the node's suite, 836 tests passed. Two failed, besides that of the key, since both rely on a running newcomer's being left out: `TestAMemberThatARecoveryHasNeverHeardOfSavesItsCommits` and `TestAJoinThatARecoveryRefusesChangesNothing`. Each must stop its newcomer during the recovery.
-The simulator, `tests/recovery`, older releases and a host under load were not tried.
+`tests/recovery` and 20 seeds of the simulator passed. The race detector, older releases and a host under load were not tried.
 
 **What is left,** hardest first:
 
