@@ -113,17 +113,3 @@ func (c *curve) DH(private, public []byte) ([]byte, error) {
 
 func (*curve) DHLen() int     { return noise.DH25519.DHLen() }
 func (*curve) DHName() string { return noise.DH25519.DHName() }
-
-// Share returns a secret for one purpose that only this key and a peer's can work out, with no message between them.
-func (k *Key) Share(peer ids.Device, purpose string, context []byte) ([32]byte, error) {
-	static, err := staticOf(peer)
-	if err != nil {
-		return [32]byte{}, err
-	}
-	public, _ := ecdh.X25519().NewPublicKey(static) // only a wrong length fails
-	shared, err := k.static.ECDH(public)
-	if err != nil {
-		return [32]byte{}, err
-	}
-	return [32]byte((&Key{seed: shared}).Derive(purpose, context)), nil
-}

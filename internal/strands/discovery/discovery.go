@@ -8,7 +8,6 @@ package discovery
 
 import (
 	"context"
-	"crypto/ed25519"
 	"log/slog"
 	"slices"
 	"sync"
@@ -46,7 +45,6 @@ type Network interface {
 type Options struct {
 	Strand  ids.Strand
 	Self    ids.Device
-	Key     ed25519.PrivateKey
 	Network Network
 	// OwnRelays are those that the node was started with.
 	OwnRelays []string
@@ -68,8 +66,6 @@ type View struct {
 	Roster *roster.Roster
 	// Councils are all that the strand has had, if the device has a copy.
 	Councils []*wire.Council
-	// Verified is false while the disk may be a backup, whose list of admissions must not replace a later one.
-	Verified bool
 }
 
 // Presence is one strand's standing in the network. It is safe for concurrent use.
@@ -116,7 +112,7 @@ func CircleOf(m *wire.Membership, self ids.Device) link.Circle {
 func (p *Presence) Update(v View) (removed []ids.Device) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	republish := v.Roster != p.view.Roster || v.Verified != p.view.Verified || v.Membership.GetRemoved() != p.view.Membership.GetRemoved() || len(v.Councils) != len(p.view.Councils)
+	republish := v.Roster != p.view.Roster || v.Membership.GetRemoved() != p.view.Membership.GetRemoved() || len(v.Councils) != len(p.view.Councils)
 	if v.Roster != p.view.Roster {
 		p.foundPeers = nil // the roster has caught up, or they will be found again
 	}

@@ -56,13 +56,6 @@ func (p *Presence) publish(secrets map[[32]byte]bool, moved bool) {
 	for secret := range line {
 		secrets[secret] = false
 	}
-	var admissions map[[32]byte][]byte
-	if secrets != nil {
-		admissions = p.listAdmissions()
-	}
-	for secret, record := range admissions { // never withdrawn, since a former voter's leads to its successors
-		p.Network.Publish(secret, p.relaysFor(secret), record)
-	}
 	for secret := range p.published {
 		if _, wanted := secrets[secret]; !wanted {
 			p.Network.Publish(secret, nil, nil)

@@ -77,8 +77,6 @@ type Survivor struct {
 	first *wire.Council
 	// givenUp are the lost devices that answer, but have failed to give what they hold.
 	givenUp []ids.Device
-	// admitted are the devices that the storage has listed for this one at the relays.
-	admitted map[ids.Device]bool
 }
 
 // ErrNotAdmin refuses a recovery, or the uncommitted entries that one asks for.
@@ -118,10 +116,6 @@ func (s Survivor) Recover(ctx context.Context) (Result, error) {
 	if err := s.checkLevel(s.state().Roster); err != nil {
 		return Result{}, err
 	}
-	circle := ids.NewStrand()
-	defer s.Network.DropCircle(circle)
-	s.admitted = map[ids.Device]bool{}
-	s.findNewcomers(ctx, circle, s.voters())
 	s.began, s.first = time.Now(), slices.MaxFunc([]*wire.Council{s.first, s.Voters.Voters()}, council.Compare)
 	var result Result
 	if err := s.checkAuthority(ctx); err != nil {

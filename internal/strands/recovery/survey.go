@@ -100,7 +100,6 @@ func (s Survivor) holders(voters []ids.Device) []ids.Device {
 	for _, d := range s.state().Roster.Active(func(d roster.Device) bool { return d.ID != s.Self && !slices.Contains(voters, d.ID) }) {
 		list = append(list, d.ID)
 	}
-	list = append(list, s.newcomers(list)...)
 	return append(list, slices.DeleteFunc(s.latecomers(), func(d ids.Device) bool { return slices.Contains(voters, d) })...)
 }
 

@@ -37,7 +37,7 @@ type circle struct {
 func newCircle(l *local.Strand, d *Device, seat *voting.Seat, folded discovery.Dormant) *circle {
 	c := &circle{Strand: l, herald: &herald{Strand: l, seat: seat}, onDismissal: d.Dismissed, onPool: d.PoolChanged, onJoined: d.Moved, lock: task.NewLongLock()}
 	c.presence = folded.Resume(discovery.Options{
-		Strand: l.ID, Self: d.Self, Key: d.Key, Network: d.Network, OwnRelays: d.Relays, Hidden: d.Hidden, Now: d.Now, Logger: l.Log,
+		Strand: l.ID, Self: d.Self, Network: d.Network, OwnRelays: d.Relays, Hidden: d.Hidden, Now: d.Now, Logger: l.Log,
 		Introduce: l.Courier.Introduce,
 		Changed: func(now link.Circle) {
 			c.markAt(now)
@@ -88,7 +88,7 @@ func (c *circle) update() {
 		c.onPool(c.ID, r.Pool)
 	}
 	c.Device.Witness.Times(c.ID, r != nil && r.Devices[c.Device.Self].Storage && len(r.Invitations) > 0)
-	for _, d := range c.presence.Update(discovery.View{Membership: c.Membership(), Voters: voters, Roster: c.KnownState().Roster, Councils: state.Config.GetCouncils(), Verified: verified}) {
+	for _, d := range c.presence.Update(discovery.View{Membership: c.Membership(), Voters: voters, Roster: c.KnownState().Roster, Councils: state.Config.GetCouncils()}) {
 		c.Device.Donor.Drop(c.ID, d)
 	}
 }
