@@ -51,7 +51,7 @@ That answers the objections above, since no member can forge one and an idle new
 
 ### A prototype of that, and why it isn't in the product
 
-It keeps the newcomer's commits when an admin's own device recovers a strand that members store. It is not whole, so the known issue stays. It is on the branch `admissions-prototype`: about 190 lines, and 130 of tests.
+It keeps the newcomer's commits when an admin's own device recovers a strand that members store. It is not whole, so the known issue stays. It is commit 3295ca32, which the next takes back: about 190 lines, and 130 of tests.
 
 **Filing** (`discovery/admissions.go`). Each storage device files one record for each admin's device, itself included, up to 16. It lists the keys of the newest 25 devices with copies that joined after that one, which fills a record. Any of those knows all that came before it. An empty list isn't filed.
 The record's own signature is the voter's word, so no message changes. It is filed when the roster changes, and the join doesn't wait for it.
