@@ -152,6 +152,7 @@ func TestTheUpgradeRefusesOnlyWhatItMust(t *testing.T) {
 		"one that has had no key":      {days: 100},
 		"one that uses keys daily":     {days: 100, keyedDays: 100, horizon: 72},
 		"one that has not for long":    {days: 100, keyedDays: 80, horizon: 52},
+		"one that has not for longer":  {days: 100, keyedDays: 50, horizon: 32}, // the first releases' rows may have gone until day 31
 		"one that did only when young": {days: 100, keyedDays: 20},
 	} {
 		d := newDesk(t)

@@ -80,7 +80,7 @@ func (f *fault) saveStrand(m *machine, path string) {
 	})
 }
 
-// succeed has a new device recover the strand. It trusts every device, as [session.recoverOn] does.
+// succeed has a new device recover the strand. It trusts every device from the first try.
 func (f *fault) succeed(path string, key strandline.RecoveryKey, lost []string, isLatest bool) (*machine, error) {
 	heir, err := f.add(f.ctx, devnet.Device, "")
 	if err != nil {

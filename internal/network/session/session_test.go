@@ -145,8 +145,13 @@ func numbered(n, size int) []byte {
 }
 
 func TestEachMessageArrivesWholeAndAtMostOnceWhateverThePathDoes(t *testing.T) {
+	t.Run("salted", func(t *testing.T) { crossWildPaths(t, level.Latest) })
+	t.Run("with an earlier level", func(t *testing.T) { crossWildPaths(t, level.Ledger-1) })
+}
+
+func crossWildPaths(t *testing.T, callee level.Level) {
 	for seed := range uint64(150) {
-		p := connect(seed)
+		p := connectAt(seed, level.Latest, callee)
 		r := p.random
 		p.loss, p.duplicate, p.jitter = r.Float64()*0.3, r.Float64()*0.3, time.Duration(r.IntN(80))*time.Millisecond
 		var sent []link.Message
