@@ -566,9 +566,9 @@ Models that had made none of these changes judged them, by reading unless a row 
 | `TestARejectedDoubtShowsAnotherDevicesRepeatButNoLaterUseOfItsKey` becomes `TestARejectedDoubtShowsItsRepeatFromAnyDeviceHoweverLate` | The same write under the same key is the doubt's repeat at any age. It also demands one payment | As strict, by the new rule, and it now counts |
 | `TestALostCommitIsSentAgainOnlyWhileARepeatSinceTheRecoveryWouldBeKnown` demands that the late write commits | A repeat would still be known. A third case forgets keys, and demands that it doesn't run. All count the payments | Stricter: it counts, and the refusal is still demanded where it is needed |
 | `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue`, which is new, waits for the sweep after a forgetting | Seed 47 failed in one run of five, since [the model's clock leapt inside a batch](ledger.md#the-model). Its seeds, steps and checks are the same | As strict. A real clock never leaps inside a batch, and the sweep is still crossed with a crash by `TestForgettingGivesBackTheRoomOfAnIdleStrandsKeys` |
-| `TestTheUpgradeRefusesOnlyWhatItMust`, which is new, demands a horizon 30 days before the last key of a strand that has had none for long, and none for one that had keys only when young | It demanded the rise's own position, which refuses more than is needed. `TestNoRepeatOutlivesItsKeyUnnoticedAtTheUpgrade` holds every horizon to paying once | not yet judged |
-| `TestAnUpgradeThatCountsAsAForgettingIsACommitOfTheHistory` and `TestKeyedWritesOfEveryReleaseCountOnce`, which are new, demand that a waiting write with a new key commit if no key has been stored that could have dropped another | They demanded a refusal that isn't needed. Each keeps that refusal and its counts in a case that needs it: a late withdrawal in the first, and a forgetting in the second | not yet judged |
-| `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue` also demands that a spent key tell whether its commit has been undone | It failed that | not yet judged |
+| `TestTheUpgradeRefusesOnlyWhatItMust`, which is new, demands a horizon 30 days before the last key of a strand that has had none for long, and none for one that had keys only when young | It demanded the rise's own position, which refuses more than is needed. `TestNoRepeatOutlivesItsKeyUnnoticedAtTheUpgrade` holds every horizon to paying once | Stricter in what must run, and the new test guards the other side. But it also moved its case from 50 days of keys to 80, unsaid. That case is back beside it. Its horizon is only 18 days before the last key, since the first releases' rows may have gone until then |
+| `TestAnUpgradeThatCountsAsAForgettingIsACommitOfTheHistory` and `TestKeyedWritesOfEveryReleaseCountOnce`, which are new, demand that a waiting write with a new key commit if no key has been stored that could have dropped another | They demanded a refusal that isn't needed. Each keeps that refusal and its counts in a case that needs it: a late withdrawal in the first, and a forgetting in the second | As strict. Each has one more case, and every case demands an exact state and count. The second now refuses only after an admin's forgetting, so the first alone has the upgrade refuse |
+| `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue` also demands that a spent key tell whether its commit has been undone | It failed that | Stricter. It adds a check, and changes none |
 
 ### CI's lanes
 
@@ -581,21 +581,47 @@ Models that had made none of these changes judged them, by reading unless a row 
 
 | Change | Why, and what replaces it | Verdict |
 |---|---|---|
-| `checkFeed` accepts a gap only after a reboot, and only if leaps that leaders have logged lead from its start exactly to its end | Since 39472c2d any large gap passed after a reboot, with whatever commits it hid. With a feed that skips the first commit after a leap, seed 1 of `history` fails | not yet judged |
-| `TestADiskThatHangsAmidWritesHoldsUpNoCallAndDeniesNoWrite` is added, on the real clock | cd49e0de had the virtual one's disk hang only when idle. Its only bound is that each call ends while the disk still hangs. It fails if `Await` does not wait for an entry that the disk is taking | not yet judged |
-| `strandlab faults` trusts a device only once a refusal has named it. It objects if that one is trusted already or holds less than the admin, or if a member's copy is taken unasked. The simulator trusts nobody | Since dc82b16c both trusted all. `TestARecoveryAsksBeforeItAdoptsAMembersReplica` is added, and objects to a recovery that trusts all. `TestRecoveryAdoptsTheBestReplica` objects to one that trusts none | not yet judged |
-| Both choose by default. In half the runs that keep the old history, the recovered one first removes a voter. Only a refusal that names just that one is answered with `Readmit`, and the choice must give it | Since ce046e75 both readmitted all. The new draws change what follows them in each seed. The simulator's seed 10 caught the new plant `choice-readmits` | not yet judged |
-| `TestStorageIsTakenFromAStrandWithAHistoryOnlyAsItWasChecked` makes its digests from an outline | The digest now says who leaves. Its steps and outcomes are the same | not yet judged |
+| `checkFeed` accepts a gap only after a reboot, and only if leaps that leaders have logged lead from its start exactly to its end | Since 39472c2d any large gap passed after a reboot, with whatever commits it hid. With a feed that skips the first commit after a leap, seed 1 of `history` fails | Stricter. A gap must now match the logs to the position, so it can hide no commit and no export |
+| `TestADiskThatHangsAmidWritesHoldsUpNoCallAndDeniesNoWrite` is added, on the real clock | cd49e0de had the virtual one's disk hang only when idle. Its only bound is that each call ends while the disk still hangs. It fails if `Await` does not wait for an entry that the disk is taking | Stricter, as an addition. It allows a call a minute past its deadline, so only the virtual one bounds the time |
+| `strandlab faults` trusts a device only once a refusal has named it. It objects if that one is trusted already or holds less than the admin, or if a member's copy is taken unasked. The simulator trusts nobody | Since dc82b16c both trusted all. `TestARecoveryAsksBeforeItAdoptsAMembersReplica` is added, and objects to a recovery that trusts all. `TestRecoveryAdoptsTheBestReplica` objects to one that trusts none | Stricter. The audit is the same, and a needless refusal or an unasked adoption now fails. The new fault `recover-from-backup` still trusts all from its first try |
+| Both choose by default. In half the runs that keep the old history, the recovered one first removes a voter. Only a refusal that names just that one is answered with `Readmit`, and the choice must give it | Since ce046e75 both readmitted all. The new draws change what follows them in each seed. The simulator's seed 10 caught the new plant `choice-readmits` | Stricter. A choice that readmits unasked, or stops for nothing, now fails. The seeds play other runs than before, as after any added fault |
+| `TestStorageIsTakenFromAStrandWithAHistoryOnlyAsItWasChecked` makes its digests from an outline | The digest now says who leaves. Its steps and outcomes are the same | As strict. The missing, the empty and the outdated digest are each still refused, with the same codes |
 
 ### Found by whole runs of the checks
 
 | Change | Why, and what replaces it | Verdict |
 |---|---|---|
-| The API's `TestOutbox` demands that a repeat under a key gets the first commit's position, where it demanded the same id | A repeat is merged only with an entry that has no verdict, so the old line failed whenever the commit came first. The balance must still change once | Not yet judged |
+| The API's `TestOutbox` demands that a repeat under a key gets the first commit's position, where it demanded the same id | A repeat is merged only with an entry that has no verdict, so the old line failed whenever the commit came first. The balance must still change once | As strict, by the new rule. Both entries must commit at one position, and the balance changes once. `TestAWriteIsMergedOnlyWithAnEntryThatHasNoVerdict` still demands the same id where that is due |
 
 ### Turning points of witnesses
 
 | Change | Why, and what replaces it | Verdict |
 |---|---|---|
-| `TestAMemberThatSharesARelayWithAMajorityCommits` vouches only for an only voter that refuses while one of its relays is out of reach | It vouched for any. Its seeds, faults and limits are the same | not yet judged |
-| Mechanical: `outliveHostsAt` calls `outliveHostsAfter`, and `newTown` keeps its relay's host | New tests need them | not yet judged |
+| `TestAMemberThatSharesARelayWithAMajorityCommits` vouches only for an only voter that refuses while one of its relays is out of reach | It vouched for any. Its seeds, faults and limits are the same | Stricter than that. **Looser than in the fifth release,** by the new rule: there such a voter had to commit unaided. It doesn't check that the voter has rebooted |
+| Mechanical: `outliveHostsAt` calls `outliveHostsAfter`, and `newTown` keeps its relay's host | New tests need them | As strict. The old callers get the same relays and cuts |
+
+### Changes that had no row
+
+A reader who wrote none of this release's changes compared its tests and lab with a54737ec. Every test that is gone is named above.
+
+| Change | Verdict |
+|---|---|
+| The session tests' `connect` greets at level 4, so all their packets are salted | It was looser for the packets without a salt, which every upgrade still uses: one test opened a few, and none met loss. `TestEachMessageArrivesWholeAndAtMostOnceWhateverThePathDoes` now plays its 150 seeds with both. The sizes are the same, so the tests of speed need only one |
+| `TestMessagesThatAboutFillAPacketArriveWithOrWithoutASalt`, which was new, is deleted | Sound. It went with the form of salt that made packets longer |
+| `TestAPoolsVoterFilesCouncilsOfEverySize` reads each council in two ways. `TestNoNameCanPassForAnother` has three more names. `TestACopyCrossesALinkTooNarrowForTrains` blocks TCP. The ledger's model has 30 more seeds, which reuse keys | Stricter. Each only adds |
+| The simulator gives a strand that may have one voter eight chances of a rollback, beside 15 of other changes | As strict in its checks. Such seeds play other runs, with fewer of the other changes |
+| The lab's crowds empty a kept network's ledgers before a run, hold no handles to strands, and give hosts and relays cores of their own | As strict in the audit, which is unchanged. The load on a kept network is lighter, so its speeds don't compare with earlier ones |
+| `known-issues/run.py` runs a script for every core, where it ran one for two, and builds no old release | As strict. Every script must still show its fault, and none uses that release |
+| The `upgrade` step starts from three releases, for two. `pulse` and `ledger_plants` are new steps | Stricter |
+| Mechanical: `OpenBackup` becomes `OpenRestoreFile`; packets are sealed with the time; `freePorts` holds its ports; `freeze` and `returnWithGap` are split | As strict. No assertion changes |
+
+That reader also judged the forms that earlier second readers had written in place of looser ones.
+
+| Form | Verdict |
+|---|---|
+| `chooseReadmitting`, `chooseOldWithoutClosing` and the pools' `chooseOld` | As strict as the fifth release's, and they add a refusal. The first demands exactly the devices that are named. The pools' would let the refusal name more |
+| `TestARevocationOutlastsARestoreAndIsNotMadeAgain`, `TestAWaivedDumpPaysNoQueuedWriteTwice`, `TestAWriteIsInDoubtIfItsUndoingBringsBackAFileThatHeldIt`, `TestAMembersKeysOutlastItsUsedLinkInABackup`, `TestAStateOfTheFirstReleasesCoversAQueuedWriteByItsKey`, and the three cases of a live key | As strict as what the new rules leave of the old tests. Each demands an exact state, count or refusal |
+| `TestAPhoneThatStaysInTouchKeepsAheadOfAStandingOrder` | Stricter: five ways to stay in touch, on both kinds of phone, while others' keys make the order act |
+| The worst day's `mayRestore` and its backups | Stricter. The file's position decides whether a refusal or a success is demanded |
+| `TestARecoveryFromABackupWaitsUnderHalfAMinuteForSleepingMembers` | As strict in its limit. It has no load and no real processes, which the lab's wait had |
+| `TestAStatementBehindABeginThatNeverArrivedCommitsWhereLoneWritesDo` and `TestAStrandOfOneDeviceNoticesARollbackOfMoreThanItsLastMoments` | Sound, but each only marks where a promise ends. A strand of one device is still held to less than in the fifth release |
