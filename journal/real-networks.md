@@ -10,14 +10,15 @@ With only outgoing UDP blocked, callers' resends kept arriving, and each put TCP
 
 A second model measured that on CI's pulse, six times the load on three relays of 1 Mbit/s, with this rule switched on and off in turn. The machine was busy with other tests.
 
-| Seven runs each | On | Off |
-|---|---|---|
-| TCP connections in the pulse | 414 to 592, and 511 on average | 388 to 684, and 539 |
-| Goodput in it | 11 to 16% | 7 to 16% |
-| Runs with under 90% goodput in the next phase | 2 | 1 |
-| Streams taken up by a phone that still heard the relay, in three runs | 15 to 19 | 5 to 8 |
+| | Off, nine runs | On, nine runs | On, with the longer wait, four runs |
+|---|---|---|---|
+| TCP connections in the pulse | 388 to 684 | 414 to 592 | 494 to 515 |
+| Goodput in it | 7 to 18% | 9 to 16% | 10 to 15% |
+| Runs with under 90% goodput in the next phase | 1 | 4 | 0 |
+| Streams taken up by a phone that still heard the relay, in five runs | 2 to 8 | 14 to 19 | Not counted |
 
-So the rule adds about ten streams to 450, which the spread hides. Over nine dials in ten come from phones that hear nothing at all, as before. In those three runs no host dialled under it.
+So the rule adds about ten streams to 450, which the spread hides. Nine dials in ten come from phones that hear nothing at all, as before. Hosts took up streams in one run of five either way. The slower recoveries are too few to prove a cost, but they point to one.
+So a device now waits 20 s, and not 5, for a relay that it hears while another answers its pings by UDP. A block of outgoing UDP silences all, and is found as soon as before, unless it is for one relay alone. That last column ran on quieter cores, so it shows no gain by itself.
 
 ## A drop is not an overflow
 
