@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/commit/outbox"
+	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -102,5 +103,28 @@ func TestARepeatPaysOnceThoughAForgettingHasTakenAPositionThatItsPhoneHadHeardOf
 		phone.start()
 		phone.wantOutcome(repeat, outbox.Spent)
 		server.awaitFresh(1)
+	})
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/ledger.md.
+func TestARepeatPaysOnceThoughARollbackAndAForgettingComeAtOnce(t *testing.T) {
+	withEachPhone(t, func(c *cluster, server, phone *device) {
+		_, err := phone.execUnder("rent", increment)
+		c.must(err)
+		time.Sleep(2 * time.Hour)
+		rollBack := server.losable(10)
+		phone.hears(1)
+		c.isolate(phone)
+		repeat := phone.queueUnder("rent", increment)
+		phone.stop()
+		rollBack()
+		c.must(server.op(roster.ForgetKeys()))
+		server.pad(20)
+		c.net.SetFate(healthy)
+		phone.start()
+		phone.wantOutcome(repeat, outbox.Committed)
+		if n, err := server.count(strand.Fresh); n != 2 {
+			c.Error(faultIsGone, n, err)
+		}
 	})
 }
