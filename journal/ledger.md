@@ -111,7 +111,7 @@ Each was found by reading, and then shown on the virtual clock or on the stored 
 
 Three other ways to place a write after a rollback were weighed, and none was built. Trusting the date both ways needs no marks, but lets a clock run a write. A leap at each start would make positions jump in every strand.
 Marks alone would refuse a phone with no copy whose outline is old. Marks cost up to 18 bytes for each keyed queued write, in strands that have a forgetting.
-The date has two minutes of slack, since a device notes the time only once a minute. So a rollback and a forgetting that both come within two minutes of a phone's last contact still go unseen.
+The date has two minutes of slack, since a device notes the time only once a minute. So a rollback and a forgetting that both come within two minutes of a phone's last contact still go unseen, and a repeat pays twice. `TestARepeatPaysOnceThoughARollbackAndAForgettingComeAtOnce` shows that, with and without a copy.
 
 My first form of the last fix freed keys by the latest time at which the last key could have been stored. That frees one which was still live then. A horizon's time must be the earliest that its commit can have had.
 

@@ -6,7 +6,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 Recovery, history and pools:
 - An only voter's vouched rollback doesn't bar the restore of a file with no mark.
-- In `database/sql`, after a statement's context ends, its transaction's later calls give `internal`.
 - Seen twice: a removed admin who had recovered, and then made a direct write on that history, didn't show `removed` within a minute of the old voter's return. With only a queued write it does.
 
 Seen once each, with no script:
@@ -25,6 +24,7 @@ Followed up, and no loss:
 ## Could stop a strand or a device
 
 - If the only voter with the memory for a queued write stops just before it, and is back 5 s later, the write waits for about 100 s (2 runs of 2). By reading, `Group.Offer` spends that voter's one offer a minute while it is dead.
+- A device that starts while DNS answers wrongly for its relay's name can't find that relay, since [the last good address is kept only in memory](relay-names.md#a-name-that-changes). It has only its strand's other relays until the name is right.
 - With a relay of ae54dc6, a new phone got `no_quorum`.
 - By reading, 1,024 abandoned openings of one strand whose file hangs have every dormant strand refused.
 
@@ -34,6 +34,7 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 
 ## Not traced
 
+- At full size, devices that shared a swamped disk [logged 1,764 times](where-the-time-goes-at-full-size.md#failures) that a transaction in doubt could not be put in the outbox. By reading, the caller gets `unknown_outcome` and a ticket, and the entry waits in memory for the disk. The audit found no wrong ledger, but nobody traced those entries.
 - With 13 long faults on four cores, `evict` and `full-hosts` [made no progress for 90 s](ci-lanes.md#what-went-wrong).
 - Of two [storms on one cluster](storm.md#the-third-cluster), the first refused payments for 7 s and the second none. We don't know if the code, the machines or the strands' size made it so.
 - A join got no answer in 31 s, [partly while the machine stood still](closing-the-losses.md#what-found-the-new-faults) (`strandlab faults`, seed 270105).
@@ -56,12 +57,7 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 
 All are from reading, unless they say otherwise.
 
+- A device that was once restored may still report a false loss when it is invited back.
 - A browser's start grows with its outbox, to 21 s at 98,000 writes.
 - A voter that applied a removal under the last release doesn't list that seat as departed. An old phone shows `maybe_undone` as `rejected`.
 - Seen once each: a false `history_gone` from an old voter across a leap; two of 360 `Update` calls ran out their 20 s at a round trip of 200 ms.
-
-## From attacks on the fixes
-
-All are from reading, unless they say otherwise.
-
-- A device that was once restored may still report a false loss when it is invited back.
