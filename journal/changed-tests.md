@@ -625,3 +625,9 @@ That reader also judged the forms that earlier second readers had written in pla
 | The worst day's `mayRestore` and its backups | Stricter. The file's position decides whether a refusal or a success is demanded |
 | `TestARecoveryFromABackupWaitsUnderHalfAMinuteForSleepingMembers` | As strict in its limit. It has no load and no real processes, which the lab's wait had |
 | `TestAStatementBehindABeginThatNeverArrivedCommitsWhereLoneWritesDo` and `TestAStrandOfOneDeviceNoticesARollbackOfMoreThanItsLastMoments` | Sound, but each only marks where a promise ends. A strand of one device is still held to less than in the fifth release |
+
+### An only voter's warning
+
+| Change | Verdict |
+|---|---|
+| `TestAWriteThatLosesItsRelayOnTheWayIsInDoubtAndHoldsNoOtherThere` forbade any warning with the word "disk". A new warning names the relays, and offers `--trust-disk`. The test now demands that one, and forbids any other with the word | Not yet read |

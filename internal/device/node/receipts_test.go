@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/relayaddr"
@@ -176,8 +177,11 @@ func TestAWriteThatLosesItsRelayOnTheWayIsInDoubtAndHoldsNoOtherThere(t *testing
 			c.Fatal("the write gave", err)
 		}
 		d.wantUnwitnessed(d.tryIncrement)
-		if d.wantCount(strand.Fresh, 1); d.warnsOf("disk") {
-			c.Error("it blames its disk:", d.strand().Status().Warnings)
+		d.wantCount(strand.Fresh, 1)
+		// The warning that names the relays also offers --trust-disk, which blames no disk.
+		ofDisks := slices.DeleteFunc(d.strand().Status().Warnings, func(w string) bool { return !strings.Contains(w, "disk") })
+		if !slices.Equal(ofDisks, []string{courier.ErrUnwitnessed.Error()}) {
+			c.Error("it should blame its relays, and not its disk:", ofDisks)
 		}
 		r.setAllDown(false)
 		time.Sleep(time.Minute)
