@@ -3,6 +3,8 @@
 // A turn runs every [Task] that has been kicked, and then the flushes, which send and sync what those have left for them.
 // So the strands of one turn share packets and a sync, and no step wakes another core.
 //
+// The loop is also the node's budget of processor time: see [Class].
+//
 // One strand must not stall the others. A step that is about to wait says so with [Task.Detach], and keeps its goroutine
 // while the turn goes on in another. A step that takes long without saying so is detached all the same.
 package loop
@@ -39,8 +41,9 @@ type Loop struct {
 	owner Owner
 
 	mu sync.Mutex
-	// While any queue holds a task, runners is not empty.
-	ready, flushes, lastFlushes queue
+	// While any task may begin, runners is not empty.
+	budget
+	flushes, lastFlushes queue
 	// runners are the goroutines that work through the queues. One that has been detached is not among them.
 	runners []*runner
 	// oldestStep is no later than any of them began its present step. It spares a kick the look at each, and there may be thousands.
@@ -68,7 +71,7 @@ type runner struct {
 // New returns a loop with no tasks.
 func New() *Loop {
 	l := &Loop{born: time.Now(), jammedSince: never, timers: timers{firesAt: never}}
-	l.ended.L = &l.mu
+	l.ended.L, l.cores = &l.mu, runtime.GOMAXPROCS(0)
 	return l
 }
 
@@ -78,13 +81,6 @@ func (l *Loop) Close() {
 	defer l.mu.Unlock()
 	l.closed = true
 	l.dismiss()
-}
-
-// Lag is how long the task whose turn is next has waited for it.
-func (l *Loop) Lag() time.Duration {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.ready.waited(l.now())
 }
 
 func (l *Loop) dismiss() {
@@ -101,15 +97,38 @@ func (l *Loop) now() time.Duration { return time.Since(l.born) }
 // staff makes sure that a runner is getting on with whatever waits.
 func (l *Loop) staff(now time.Duration) {
 	stuck := now-l.oldestStep >= patience && l.detachStuck(now)
-	if len(l.runners) > 0 || (l.ready.first == nil && l.flushes.first == nil && l.lastFlushes.first == nil) {
+	if len(l.runners) > 0 {
+		l.reinforce(now)
+		return
+	}
+	if l.nextQueue(now).first == nil {
+		l.awaitSpareCore(now)
 		return
 	}
 	l.addRunner()
 	// What stopped one step, such as a hung disk, may stop a thousand. Finding each out in turn would take seconds.
 	// But steps that only wait for a busy lock or core keep ending, and more goroutines would lengthen the line for it.
 	jam := stuck && l.jammedSince <= now-watchEvery
-	for t := l.ready.first; jam && t != nil; t = t.next {
+	for c := Consensus; jam && !c.isSpare(); c++ {
+		for t := l.classes[c].first; t != nil; t = t.next {
+			l.addRunner()
+		}
+	}
+}
+
+// reinforce takes another core, if there is one, for work that has waited, or that would wait behind spare work.
+func (l *Loop) reinforce(now time.Duration) {
+	urgent := l.classes[Consensus].first != nil || l.classes[Payments].first != nil
+	onlySpare := len(l.runners) == 1 && l.runners[0].task != nil && l.runners[0].task.class.isSpare()
+	if (urgent && onlySpare || l.nextQueue(now).waited(now) >= behind) && len(l.runners) < l.cores {
 		l.addRunner()
+	}
+}
+
+// awaitSpareCore sets the timer for spare work that can't begin yet.
+func (l *Loop) awaitSpareCore(now time.Duration) {
+	if l.hasSpareWork() {
+		l.fireBy(l.spareAt(now))
 	}
 }
 
@@ -191,13 +210,20 @@ func (l *Loop) step(r *runner) (cutsTurnShort bool) {
 	t := from.pop()
 	if t == nil {
 		l.detach(r)
+		l.awaitSpareCore(now)
 		return false
 	}
-	cutsTurnShort = from != &l.ready && l.ready.first != nil && l.nextQueue(now) == &l.ready
-	if l.ready.waited(now) >= behind && len(l.runners) < runtime.GOMAXPROCS(0) {
-		l.addRunner()
+	if t.kicked = false; t.granted != nil {
+		if !t.closed {
+			l.begin(t, now)
+			close(t.granted)
+		}
+		return false
 	}
-	t.kicked, t.runner, r.task, r.began = false, r, t, now
+	cutsTurnShort = l.isFlush(from) && !l.isFlush(l.nextQueue(now))
+	l.begin(t, now)
+	t.runner, r.task, r.began = r, t, now
+	l.reinforce(now)
 	l.watch(now)
 	waited := now - t.kickedAt
 
@@ -207,9 +233,11 @@ func (l *Loop) step(r *runner) (cutsTurnShort bool) {
 	}
 	l.mu.Lock()
 
+	now = l.now()
+	l.finish(t, now)
 	t.runner, r.task = nil, nil
 	if t.kicked {
-		t.queue.push(t, l.now())
+		t.queue.push(t, now)
 	} else if t.closed {
 		l.ended.Broadcast()
 	}
@@ -218,7 +246,7 @@ func (l *Loop) step(r *runner) (cutsTurnShort bool) {
 	}
 	if len(l.runners) == 0 {
 		l.attach(r)
-	} else if len(l.runners) > 1 && len(l.runners) > runtime.GOMAXPROCS(0) && l.ready.first != nil {
+	} else if len(l.runners) > 1 && len(l.runners) > l.cores && !l.isFlush(l.nextQueue(now)) {
 		// A busy loop never runs dry, so those that a jam has added would stay for good.
 		// One that ends a turn stays for the flushes, since all the others may be stuck.
 		l.detach(r)
@@ -226,10 +254,18 @@ func (l *Loop) step(r *runner) (cutsTurnShort bool) {
 	return cutsTurnShort
 }
 
+func (l *Loop) isFlush(q *queue) bool { return q == &l.flushes || q == &l.lastFlushes }
+
+// nextQueue returns the one that has the next step. It is empty if none can begin.
 func (l *Loop) nextQueue(now time.Duration) *queue {
+	// Spare work must not make packets faster than they leave.
+	c, turn := l.choose(now), longestTurn
+	if c != nil && c.first.class.isSpare() {
+		turn = behind
+	}
 	switch {
-	case l.ready.first != nil && max(l.flushes.waited(now), l.lastFlushes.waited(now)) < longestTurn:
-		return &l.ready
+	case c != nil && max(l.flushes.waited(now), l.lastFlushes.waited(now)) < turn:
+		return &c.queue
 	case l.flushes.first != nil:
 		return &l.flushes
 	default:

@@ -15,12 +15,15 @@ type Task struct {
 	queue *queue
 	run   func()
 	owner *Owner
+	class Class
+	// granted is set in place of run for a [Loop.Turn], and closed when that has come.
+	granted chan struct{}
 
 	// The rest is guarded by the loop's lock. The task is in its queue exactly if it is kicked and has no runner.
-	kicked, closed bool
-	runner         *runner
-	next           *Task
-	kickedAt       time.Duration
+	kicked, closed  bool
+	runner          *runner
+	next            *Task
+	kickedAt, began time.Duration
 	// due is never, unless the task is in the loop's heap of timers, under ticket.
 	due    time.Duration
 	ticket int
@@ -41,7 +44,13 @@ func (l *Loop) NewTask(run func()) *Task { return l.NewTaskOf(&l.owner, run) }
 
 // NewTaskOf is NewTask for a task that works for one strand.
 func (l *Loop) NewTaskOf(owner *Owner, run func()) *Task {
-	return &Task{loop: l, queue: &l.ready, run: run, owner: owner, due: never}
+	return &Task{loop: l, queue: &l.classes[Consensus].queue, run: run, owner: owner, due: never}
+}
+
+// In gives a new task another class than [Consensus], and returns it.
+func (t *Task) In(c Class) *Task {
+	t.class, t.queue = c, &t.loop.classes[c].queue
+	return t
 }
 
 // NewFlush returns a task that runs at the end of a turn, for work that is cheaper done once for all the other tasks.
@@ -108,7 +117,7 @@ func (t *Task) Detach() {
 	l := t.loop
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if t.runner != nil && t.runner.attached {
+	if t.runner != nil && (l.letGo(t) || t.runner.attached) {
 		l.detach(t.runner)
 		l.staff(l.now())
 	}

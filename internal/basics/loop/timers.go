@@ -2,6 +2,7 @@ package loop
 
 import (
 	"container/heap"
+	"runtime"
 	"time"
 )
 
@@ -32,7 +33,7 @@ func (l *Loop) fire() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.now()
-	l.firesAt = never
+	l.firesAt, l.cores = never, runtime.GOMAXPROCS(0)
 	for l.timed.Len() > 0 && l.timed.tasks[0].due <= now {
 		heap.Pop(&l.timed).(*Task).kick(now)
 	}
