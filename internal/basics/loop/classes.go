@@ -34,7 +34,7 @@ func (c Class) String() string { return classNames[c] }
 func (c Class) isSpare() bool { return c >= Feeds }
 
 // floorParts says what a class gets however busy those before it are: one part in so many of a core.
-var floorParts = [classCount]time.Duration{Payments: 4, Feeds: 32, Queries: 32, Copies: 32, Checkpoints: 32}
+var floorParts = [classCount]int64{Payments: 4, Feeds: 32, Queries: 32, Copies: 32, Checkpoints: 32}
 
 const (
 	// A class claims its floor only once it has been passed over for so long.
@@ -176,7 +176,7 @@ func (b *budget) begin(t *Task, now time.Duration) {
 func (b *budget) finish(t *Task, now time.Duration) {
 	c, took := &b.classes[t.class], now-t.began
 	c.usage.Took += took
-	c.owedAt = t.began + min(took, longestHold)*floorParts[t.class]
+	c.owedAt = t.began + time.Duration(int64(min(took, longestHold))*floorParts[t.class])
 	if !b.letGo(t) {
 		return
 	}

@@ -54,7 +54,7 @@ func TestEachClassKeepsItsFloorAndNoMore(t *testing.T) {
 		}
 		time.Sleep(span)
 		for _, u := range l.Usage()[Payments:] {
-			if floor := span / floorParts[u.Class]; u.Took < floor*3/4 || u.Took > floor*11/10 {
+			if floor := span / time.Duration(floorParts[u.Class]); u.Took < floor*3/4 || u.Took > floor*11/10 {
 				t.Errorf("%v had %v, with a floor of %v", u.Class, u.Took, floor)
 			}
 		}
