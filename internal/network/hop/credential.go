@@ -48,8 +48,10 @@ func connOf(handshake []byte) ConnID {
 
 // Hello opens a connection with no round trip, since the device knows the relay's key.
 type Hello struct {
-	Conn      ConnID
-	Key       Key
+	Conn ConnID
+	Key  Key
+	// Salted is set once the relay has spoken that version.
+	Salted    bool
 	handshake []byte
 }
 
@@ -63,7 +65,7 @@ func NewHello(self *noisekey.Key, relay ids.Device) (*Hello, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Hello{connOf(handshake), newKey(shared.UnsafeKey()), handshake}, nil
+	return &Hello{Conn: connOf(handshake), Key: newKey(shared.UnsafeKey()), handshake: handshake}, nil
 }
 
 // Credential is what a packet of [KindHello] carries.
@@ -124,7 +126,7 @@ func (c *Checker) Ticket(conn ConnID, id Identity, expires time.Time) []byte {
 // OpenTicket checks a packet of [KindTicket].
 func (c *Checker) OpenTicket(up Up, now time.Time) (Identity, bool) {
 	nonce, sealed := up.Credential[:chacha20poly1305.NonceSizeX], up.Credential[chacha20poly1305.NonceSizeX:]
-	contents, err := c.tickets.Open(nil, nonce, sealed, up.packet[:prefixSize])
+	contents, err := c.tickets.Open(nil, nonce, sealed, appendPrefix(nil, KindTicket, up.Conn))
 	if err != nil || now.Unix() > int64(binary.BigEndian.Uint64(contents[len(contents)-8:])) {
 		return Identity{}, false
 	}

@@ -50,9 +50,14 @@ func FuzzPacket(f *testing.F) {
 	up := func(kind Kind, credential []byte) []byte {
 		return hello.Key.SealUp(append(AppendUpHeader(nil, kind, hello.Conn, 7, credential), "frames"...), new(Nonce))
 	}
+	salted := *hello
+	salted.Salted = true
+	ticket := checker.Ticket(hello.Conn, Identity{deviceKey.Device, hello.Key}, now.Add(time.Hour))
 	genuine := [][]byte{
+		hello.Key.SealUp(append(salted.AppendHeader(nil, KindTicket, 7, ticket, now), "frames"...), new(Nonce)),
+		hello.Key.SealDown(append(NewRun().AppendSaltedHeader(nil, hello.Conn, now), "frames"...)),
 		up(KindUp, nil), up(KindHello, hello.Credential(Pass{1})),
-		up(KindTicket, checker.Ticket(hello.Conn, Identity{deviceKey.Device, hello.Key}, now.Add(time.Hour))),
+		up(KindTicket, ticket),
 		hello.Key.SealDown(append(NewRun().AppendHeader(nil, hello.Conn), "frames"...)),
 	}
 	opens := func(packet []byte) bool {

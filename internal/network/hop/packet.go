@@ -13,8 +13,13 @@ import (
 	"github.com/strandline/strandline/internal/network/datagram"
 )
 
-// Version is the first byte of every packet. Version 1 was QUIC, whose first byte is at least 0x40.
-const Version = 2
+// A packet's first byte is its version. Version 1 was QUIC, whose first byte is at least 0x40.
+const (
+	// Version is that in which a connection starts, and that of refusals and direct packets.
+	Version = 2
+	// Salted is that to which it moves once both ends are known to speak it.
+	Salted = 3
+)
 
 // Kind is a packet's second byte.
 type Kind uint8
@@ -50,7 +55,7 @@ const (
 	MaxUnsealed = datagram.MaxSize - TagSize
 )
 
-// Prefix is how every packet to or from a relay starts, in every version.
+// Prefix is how every packet to or from a relay starts, in every version. From a relay, only [ConnID.Short] counts.
 type Prefix struct {
 	Version uint8
 	Kind    Kind
@@ -88,8 +93,8 @@ func FirstCounter() uint64 {
 	return readCounter(b[:]) >> 1
 }
 
-// Key seals a connection's packets in both directions. A device's nonces are its counter after six zero bytes.
-// A relay's start with its [Run], which is never zero.
+// Key seals a connection's packets in both directions. A device's nonces are its counter after its salt, which is
+// even, or after zeros. A relay's start with its [Run], which is odd.
 type Key struct {
 	secret [chacha20poly1305.KeySize]byte
 	aead   cipher.AEAD
@@ -105,6 +110,7 @@ type Nonce [chacha20poly1305.NonceSize]byte
 
 func (n *Nonce) of(packet []byte) []byte {
 	*n = Nonce{}
+	copy(n[:], packet[upHeader:credentialAt(packet[0])])
 	copy(n[runSize:], packet[prefixSize:upHeader])
 	return n[:]
 }
@@ -129,17 +135,28 @@ func credentialSize(kind Kind) (int, bool) {
 	}
 }
 
+func credentialAt(version uint8) int {
+	if version == Salted {
+		return upHeader + upSalt
+	}
+	return upHeader
+}
+
+// IsSpoken reports whether this program speaks the packet's version.
+func (p Prefix) IsSpoken() bool { return p.Version == Version || p.Version == Salted }
+
 // ParseUp reports whether a packet has the form of one from a device.
 func ParseUp(packet []byte) (Up, bool) {
 	prefix, _ := ParsePrefix(packet)
 	size, ok := credentialSize(prefix.Kind)
-	if !ok || prefix.Version != Version || len(packet) < upHeader+size+TagSize {
+	at := credentialAt(prefix.Version)
+	if !ok || !prefix.IsSpoken() || len(packet) < at+size+TagSize {
 		return Up{}, false
 	}
-	return Up{prefix, readCounter(packet[prefixSize:]), packet[upHeader : upHeader+size], packet}, true
+	return Up{prefix, readCounter(packet[prefixSize:]), packet[at : at+size], packet}, true
 }
 
-// AppendUpHeader starts a packet for a relay. No counter may be used twice with one key.
+// AppendUpHeader starts a packet for a relay, with no salt. No counter may be used twice with one key.
 func AppendUpHeader(b []byte, kind Kind, conn ConnID, counter uint64, credential []byte) []byte {
 	b = append(appendPrefix(b, kind, conn), make([]byte, counterSize)...)
 	putCounter(b[len(b)-counterSize:], counter)
@@ -149,13 +166,13 @@ func AppendUpHeader(b []byte, kind Kind, conn ConnID, counter uint64, credential
 // SealUp seals, in place, the frames that follow the header.
 func (k Key) SealUp(packet []byte, scratch *Nonce) []byte {
 	size, _ := credentialSize(Kind(packet[1]))
-	header := packet[:upHeader+size]
+	header := packet[:credentialAt(packet[0])+size]
 	return k.aead.Seal(header, scratch.of(packet), packet[len(header):], header)
 }
 
 // OpenUp unseals a packet in place, and returns its frames.
 func (k Key) OpenUp(up Up, scratch *Nonce) (frames []byte, ok bool) {
-	header := up.packet[:upHeader+len(up.Credential)]
+	header := up.packet[:credentialAt(up.Version)+len(up.Credential)]
 	sealed := up.packet[len(header):]
 	frames, err := k.aead.Open(sealed[:0], scratch.of(up.packet), sealed, header)
 	return frames, err == nil
@@ -202,6 +219,9 @@ func (k Key) OpenDown(packet []byte) (frames []byte, serial Serial, ok bool) {
 	}
 	header, sealed := packet[:DownHeader], packet[DownHeader:]
 	frames, err := k.aead.Open(sealed[:0], header[prefixSize:], sealed, header)
+	if header[0] == Salted {
+		toggleSalt(header)
+	}
 	return frames, Serial{readCounter(header[prefixSize:]), readCounter(header[prefixSize+runSize:])}, err == nil
 }
 

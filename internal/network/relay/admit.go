@@ -151,7 +151,7 @@ func (t *turn) refuseOtherVersion(p *datagram.Packet) {
 		t.oldVersion.Do(func() {
 			t.log.Warn("a device that speaks an older version of the protocol may be calling; it must be upgraded to use this relay")
 		})
-	case prefix.Version < quicBit && prefix.Version != hop.Version && prefix.Kind != hop.KindRefusal && len(p.Data) > 2*hop.RefusalSize:
+	case prefix.Version < quicBit && !prefix.IsSpoken() && prefix.Kind != hop.KindRefusal && len(p.Data) > 2*hop.RefusalSize:
 		t.refuse(p, prefix.Conn, hop.OtherVersion)
 	}
 }

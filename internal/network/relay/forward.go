@@ -120,6 +120,9 @@ func (t *turn) take(p *datagram.Packet) bool {
 
 // read acts on the frames of an authentic packet, and reports as [turn.take] does.
 func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool {
+	if !g.salted.Load() && speaksSalted(up, frames) {
+		g.salted.Store(true)
+	}
 	a := g.arrive(p, up.Counter, t.now)
 	if a.returned {
 		t.release(g)
@@ -166,6 +169,14 @@ func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool
 		t.status(g, stamp, up.Kind == hop.KindHello)
 	}
 	return p.Peer.Stream != nil && g.isProvedAt(p.Peer)
+}
+
+// speaksSalted looks only at the first frame, which is where an offer is.
+func speaksSalted(up hop.Up, frames []byte) bool {
+	for f := range hop.Frames(frames) {
+		return up.Version == hop.Salted || f.OffersSalt()
+	}
+	return false
 }
 
 func (t *turn) forward(from *guest, f *hop.Frame, waited time.Duration) {
@@ -247,7 +258,11 @@ func (t *turn) send(g *guest, f *hop.Frame) {
 		i = t.batch.Add(at)
 		g.sent.Add(1)
 		t.open[g], t.owners = i, append(t.owners, g)
-		t.batch.Packets[i].Data = t.run.AppendHeader(t.batch.Packets[i].Data, g.id)
+		if p := &t.batch.Packets[i]; g.salted.Load() {
+			p.Data = t.run.AppendSaltedHeader(p.Data, g.id, t.now)
+		} else {
+			p.Data = t.run.AppendHeader(p.Data, g.id)
+		}
 	}
 	t.batch.Packets[i].Data = f.Append(t.batch.Packets[i].Data)
 }

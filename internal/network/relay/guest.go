@@ -37,6 +37,8 @@ type guest struct {
 	proven atomic.Bool
 	// storage is set once another connection has called it storage.
 	storage atomic.Bool
+	// salted is set once it has shown that it speaks version [hop.Salted].
+	salted atomic.Bool
 	swamping
 
 	// gone is set once the relay has forgotten the connection, for which nothing may then be held.

@@ -121,15 +121,18 @@ func (c *Conn) open(now time.Time) bool {
 			c.forgetKey()
 		}
 	}
-	if c.hello == nil {
+	for c.hello == nil {
 		hello, err := hop.NewHello(c.set.Key, c.Address().Key)
 		if err != nil {
 			c.problem = "its address holds no valid key"
 			return false
 		}
+		if c.set.byID[hello.Conn.Short()] != nil {
+			continue
+		}
 		c.hello, c.helloAt, c.counter = hello, now.Round(0), hop.FirstCounter()
 		c.answeredTo, c.askedFrom = c.counter, c.counter
-		c.set.byID[hello.Conn] = c
+		c.set.byID[hello.Conn.Short()] = c
 	}
 	return c.resolve(now)
 }
@@ -137,7 +140,7 @@ func (c *Conn) open(now time.Time) bool {
 func (c *Conn) forgetKey() {
 	c.seal()
 	if c.hello != nil {
-		delete(c.set.byID, c.hello.Conn)
+		delete(c.set.byID, c.hello.Conn.Short())
 	}
 	c.hello, c.ticket, c.confirmed, c.talliedAt = nil, nil, false, time.Time{}
 }
@@ -152,14 +155,14 @@ func (c *Conn) write(now time.Time, f *hop.Frame) {
 		batch.Packets[c.packet-1].Data = hop.Pad(batch.Packets[c.packet-1].Data)
 		c.seal()
 	}
-	if c.packet == 0 && !c.startPacket(batch, f) {
+	if c.packet == 0 && !c.startPacket(now, batch, f) {
 		return
 	}
 	p := &batch.Packets[c.packet-1]
 	p.Data, c.sentAt = f.Append(p.Data), now
 }
 
-func (c *Conn) startPacket(batch *datagram.Batch, first *hop.Frame) bool {
+func (c *Conn) startPacket(now time.Time, batch *datagram.Batch, first *hop.Frame) bool {
 	kind, credential := hop.KindUp, []byte(nil)
 	switch roomForCredential := len(first.Body) <= hop.MaxFirstBody; {
 	case len(batch.Packets) >= maxBatch:
@@ -178,7 +181,7 @@ func (c *Conn) startPacket(batch *datagram.Batch, first *hop.Frame) bool {
 	c.counter++
 	c.unmeasured++
 	p := &batch.Packets[c.packet-1]
-	p.Data = hop.AppendUpHeader(p.Data, kind, c.hello.Conn, c.counter, credential)
+	p.Data = c.hello.AppendHeader(p.Data, kind, c.counter, credential, now)
 	c.set.unsealed = append(c.set.unsealed, c)
 	return true
 }
@@ -236,6 +239,7 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 		c.set.Restarted = append(c.set.Restarted, c)
 		c.talliedAt = time.Time{}
 	}
+	c.hello.Salted = c.hello.Salted || p.Data[0] == hop.Salted
 	c.received++
 	if hop.IsFull(p.Data) {
 		c.fullReceived++

@@ -16,6 +16,8 @@ const (
 	pingsToFail = 4
 	// busyToFail is how often in a row a relay may say that it is busy.
 	busyToFail = 8
+	// maxLeap bounds a counter's random steps. Its range has room for millions of them.
+	maxLeap = 1 << 24
 )
 
 // health is whether a relay answers in time. Being down only makes it the last choice: it can still be used.
@@ -227,6 +229,9 @@ func (c *Conn) missed(now time.Time) {
 		return
 	}
 	c.confirmed = false
+	if c.hello != nil && !c.hello.Salted && c.ticket == nil { // a hello has no salt, and may be repeated for hours
+		c.counter += hop.Salt(now) % maxLeap
+	}
 	if c.down || c.answeredAt.IsZero() {
 		c.nextEndpoint()
 	}
@@ -289,6 +294,13 @@ func (c *Conn) refused(now time.Time, version uint8, r hop.Refusal) {
 	case hop.OverQuota:
 		c.fail(now, "the relay has carried all that it may this month")
 		c.nextAddress() // which may be why it was moved
+	case hop.OtherVersion:
+		if version == hop.Version && c.hello.Salted { // the relay has gone back a release, and no key goes back with it
+			c.forgetKey()
+			c.ping(now)
+			return
+		}
+		fallthrough
 	default:
 		c.failAddress(now, fmt.Sprintf("the relay speaks version %d of the protocol and this device %d; upgrade the older", version, hop.Version))
 	}

@@ -61,7 +61,7 @@ type Set struct {
 
 	began time.Time
 	conns map[ids.Device]*Conn
-	byID  map[hop.ConnID]*Conn
+	byID  map[uint32]*Conn
 	// tended are the connections that are active or kept.
 	tended []*Conn
 	due    time.Time
@@ -99,7 +99,7 @@ type Set struct {
 // NewSet returns a set with no connection.
 func NewSet(o Options) *Set {
 	return &Set{
-		Options: o, began: time.Now(), conns: map[ids.Device]*Conn{}, byID: map[hop.ConnID]*Conn{},
+		Options: o, began: time.Now(), conns: map[ids.Device]*Conn{}, byID: map[uint32]*Conn{},
 		keepalive: timing.Keepalive, phase: rand.Float64(), lookUpIPs: lookUpRoutable,
 	}
 }
@@ -187,11 +187,11 @@ func (s *Set) Take() *datagram.Batch {
 
 // Receive takes a packet from a relay, and passes the frames that are about peers or records to handle.
 func (s *Set) Receive(now time.Time, prefix hop.Prefix, p *datagram.Packet, handle func(*Conn, hop.Frame)) {
-	c := s.byID[prefix.Conn|testBit]
+	c := s.byID[prefix.Conn.Short()|testBit]
 	refusal, refused := hop.ParseRefusal(p.Data)
 	switch {
 	case c == nil || !c.active:
-	case prefix.Kind == hop.KindDown && prefix.Version == hop.Version:
+	case prefix.Kind == hop.KindDown && prefix.IsSpoken():
 		c.receive(now, p, handle)
 	case prefix.Kind != hop.KindRefusal || !refused || refusal.Counter <= c.answeredTo || refusal.Counter > c.counter:
 	case prefix.Conn&testBit != 0:
