@@ -27,9 +27,21 @@ We did not find why. That so small a change does this says that those cases have
 
 The price of the shorter form is a tag of 96 bits, and a chance of 2⁻³² for each number that both runs use. A million such packets make that 1 in 4,000.
 
+## The hop to a relay
+
+It repeated its nonces too, in both directions. ChaCha20-Poly1305 then gives away the two packets' XOR, and the tag of that one nonce. Its library has no shorter tag, and a relay has no level, so the salt needed version 3 of that protocol.
+
+| Option | Verdict |
+|---|---|
+| Start in version 3, and fall back when refused | Not built. A refusal isn't sealed, so anyone on the path could hold a connection to version 2. And each start would lose a round trip at an older relay |
+| **Start in version 2, with a sealed offer** | Chosen. The hello's own packets have no salt, so each new try skips up to 2²⁴ counters |
+| Six more bytes in each packet to a relay | Built, and replaced by the next commit. Two cases of `TestBulkYieldsOnUnknownLinks` went from 23 and 26 ms of queue to 47. Packets had grown by at most 0.5%, so those cases have little margin too |
+| **The salt in place of half of the connection's id** | Chosen. No packet grows but those with a credential. The relay must then find a connection by 31 bits, so one that collides is told to draw another |
+
 ## What is left
 
-- **The hop to a relay** still repeats its nonces, in both directions. ChaCha20-Poly1305 then gives away the two packets' XOR, and the tag of that one nonce. Its library has no shorter tag, and a relay has no level, so a salt needs a new version of that protocol. This is a bug, and no limit.
+- The first flight of a hello, if the snapshot falls between two of its packets.
+- Hops with the fifth release.
 - Sessions with the fifth release, whose packets are frozen.
 - Keys that are drawn after the resumption, if the kernel has not reseeded: those of handshakes and early verdicts, and the nonces of tickets and records.
 
@@ -37,4 +49,4 @@ No real machine was resumed. The tests copy a session's state, and give the copi
 
 ## Tests
 
-`TestAMachineThatIsResumedTwiceRepeatsNoNonce`, `TestASessionWithAnEarlierLevelKeepsItsPackets`, and `TestAMachineThatIsResumedTwiceRepeatsNoNonceAtARelay`, which is expected to fail.
+`TestAMachineThatIsResumedTwiceRepeatsNoNonce`, `TestASessionWithAnEarlierLevelKeepsItsPackets`, `TestAMachineThatIsResumedTwiceRepeatsNoNonceAtARelay`, `TestAConnectionIsSaltedFromItsFirstAnswer`, `TestAConnectionStartsAfreshAtARelayThatHasGoneBackARelease` and `TestAConnectionWhoseShortIdIsTakenDrawsAnother`.

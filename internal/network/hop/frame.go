@@ -58,7 +58,7 @@ const (
 	// MaxBody is the largest body that fits a packet in any frame.
 	MaxBody = MaxUnsealed - DownHeader - frameHeader - 8 - keySize
 	// MaxFirstBody is the largest body of a call that fits beside a hello and a ping.
-	MaxFirstBody = MaxUnsealed - upHeader - max(upSalt, offerSize) - helloSize - frameHeader - pingSize - frameHeader - keySize
+	MaxFirstBody = MaxUnsealed - upHeader - max(saltSize, offerSize) - helloSize - frameHeader - pingSize - frameHeader - keySize
 )
 
 // Frame is one unit of a packet. Only some types have a Conn or a Device.

@@ -55,7 +55,7 @@ const (
 	MaxUnsealed = datagram.MaxSize - TagSize
 )
 
-// Prefix is how every packet to or from a relay starts, in every version. From a relay, only [ConnID.Short] counts.
+// Prefix is how every packet to or from a relay starts, in every version. In a salted one, only [ConnID.Short] counts.
 type Prefix struct {
 	Version uint8
 	Kind    Kind
@@ -93,8 +93,8 @@ func FirstCounter() uint64 {
 	return readCounter(b[:]) >> 1
 }
 
-// Key seals a connection's packets in both directions. A device's nonces are its counter after its salt, which is
-// even, or after zeros. A relay's start with its [Run], which is odd.
+// Key seals a connection's packets in both directions. A device's nonces are its salt if it has one, zeros, and its
+// counter. A relay's start with its [Run], which is odd.
 type Key struct {
 	secret [chacha20poly1305.KeySize]byte
 	aead   cipher.AEAD
@@ -110,7 +110,9 @@ type Nonce [chacha20poly1305.NonceSize]byte
 
 func (n *Nonce) of(packet []byte) []byte {
 	*n = Nonce{}
-	copy(n[:], packet[upHeader:credentialAt(packet[0])])
+	if packet[0] == Salted {
+		copy(n[:], saltOf(packet))
+	}
 	copy(n[runSize:], packet[prefixSize:upHeader])
 	return n[:]
 }
@@ -135,9 +137,9 @@ func credentialSize(kind Kind) (int, bool) {
 	}
 }
 
-func credentialAt(version uint8) int {
-	if version == Salted {
-		return upHeader + upSalt
+func credentialAt(packet []byte) int {
+	if packet[0] == Salted && Kind(packet[1]) != KindUp {
+		return upHeader + saltSize
 	}
 	return upHeader
 }
@@ -149,12 +151,18 @@ func (p Prefix) IsSpoken() bool { return p.Version == Version || p.Version == Sa
 func ParseUp(packet []byte) (Up, bool) {
 	prefix, _ := ParsePrefix(packet)
 	size, ok := credentialSize(prefix.Kind)
-	at := credentialAt(prefix.Version)
-	if !ok || !prefix.IsSpoken() || len(packet) < at+size+TagSize {
+	if !ok || !prefix.IsSpoken() || len(packet) < credentialAt(packet)+size+TagSize {
 		return Up{}, false
+	}
+	at := credentialAt(packet)
+	if at > upHeader {
+		prefix.Conn = ConnID(binary.BigEndian.Uint32(packet[upHeader:]))<<32 | ConnID(prefix.Conn.Short())
 	}
 	return Up{prefix, readCounter(packet[prefixSize:]), packet[at : at+size], packet}, true
 }
+
+// IsShort reports whether the packet has only the [ConnID.Short] of its connection's id.
+func (u Up) IsShort() bool { return u.Version == Salted && u.Kind == KindUp }
 
 // AppendUpHeader starts a packet for a relay, with no salt. No counter may be used twice with one key.
 func AppendUpHeader(b []byte, kind Kind, conn ConnID, counter uint64, credential []byte) []byte {
@@ -166,13 +174,13 @@ func AppendUpHeader(b []byte, kind Kind, conn ConnID, counter uint64, credential
 // SealUp seals, in place, the frames that follow the header.
 func (k Key) SealUp(packet []byte, scratch *Nonce) []byte {
 	size, _ := credentialSize(Kind(packet[1]))
-	header := packet[:credentialAt(packet[0])+size]
+	header := packet[:credentialAt(packet)+size]
 	return k.aead.Seal(header, scratch.of(packet), packet[len(header):], header)
 }
 
 // OpenUp unseals a packet in place, and returns its frames.
 func (k Key) OpenUp(up Up, scratch *Nonce) (frames []byte, ok bool) {
-	header := up.packet[:credentialAt(up.Version)+len(up.Credential)]
+	header := up.packet[:credentialAt(up.packet)+len(up.Credential)]
 	sealed := up.packet[len(header):]
 	frames, err := k.aead.Open(sealed[:0], scratch.of(up.packet), sealed, header)
 	return frames, err == nil

@@ -11,7 +11,7 @@ func TestAMachineThatIsResumedTwiceRepeatsNoNonceAtARelay(t *testing.T) {
 	hello, snapshot, now := &Hello{Conn: 1, Key: newKey([32]byte{1}), Salted: true}, NewRun(), time.Now()
 	for name, seal := range map[string]func(frames []byte) []byte{
 		"a device": func(frames []byte) []byte {
-			return hello.Key.SealUp(append(hello.AppendHeader(nil, KindUp, 7, nil, now), frames...), new(Nonce))[upHeader+upSalt:]
+			return hello.Key.SealUp(append(hello.AppendHeader(nil, KindUp, 7, nil, now), frames...), new(Nonce))[upHeader:]
 		},
 		"a relay": func(frames []byte) []byte {
 			resumed := &Run{name: snapshot.name}

@@ -10,21 +10,26 @@ import (
 // A machine that is resumed twice from its memory uses its counters again. So from version [Salted] on, each nonce has a
 // part that is drawn for its packet. See journal/resumed-nonces.md.
 
-const (
-	upSalt = runSize
-	// A packet from a relay has no room to grow, so its salt takes the place of the first half of the connection's id.
-	downSalt = 4
-)
+// A packet has no room to grow, so its salt takes the place of the first half of the connection's id. Only one with a
+// credential has that half too, after its counter.
+const saltSize = 4
 
-// Salt draws 48 bits. Twins' random numbers may be the same for a while, unless the hypervisor has told the kernel,
+// Salt draws one. Twins' random numbers may be the same for a while, unless the hypervisor has told the kernel,
 // so the time is mixed in.
-func Salt(now time.Time) uint64 {
-	var b [counterSize]byte
+func Salt(now time.Time) uint32 {
+	var b [saltSize]byte
 	rand.Read(b[:])
-	return (readCounter(b[:]) ^ uint64(now.UnixNano())) & (1<<48 - 1)
+	return binary.BigEndian.Uint32(b[:]) ^ uint32(now.UnixNano())
 }
 
-// Short is the part of an id that every packet from a relay has.
+func saltOf(header []byte) []byte { return header[2 : 2+saltSize] }
+
+func addSalt(header []byte, now time.Time) {
+	header[0] = Salted
+	binary.BigEndian.PutUint32(saltOf(header), Salt(now))
+}
+
+// Short is the part of an id that every packet has.
 func (c ConnID) Short() uint32 { return uint32(c) }
 
 // offer is a ping of a size that a relay of version 2 ignores.
@@ -46,10 +51,10 @@ func (h *Hello) AppendHeader(b []byte, kind Kind, counter uint64, credential []b
 		}
 		return b
 	}
-	start := len(b)
-	b = append(AppendUpHeader(b, kind, h.Conn, counter, nil), make([]byte, upSalt)...)
-	b[start] = Salted
-	putCounter(b[start+upHeader:], Salt(now)<<1) // even, as no run is
+	b = AppendUpHeader(b, kind, h.Conn, counter, nil)
+	if addSalt(b[len(b)-upHeader:], now); kind != KindUp {
+		b = binary.BigEndian.AppendUint32(b, uint32(h.Conn>>32))
+	}
 	return append(b, credential...)
 }
 
@@ -57,13 +62,12 @@ func (h *Hello) AppendHeader(b []byte, kind Kind, counter uint64, credential []b
 func (r *Run) AppendSaltedHeader(b []byte, conn ConnID, now time.Time) []byte {
 	b = r.AppendHeader(b, conn)
 	header := b[len(b)-DownHeader:]
-	header[0] = Salted
-	binary.BigEndian.PutUint32(header[2:], uint32(Salt(now)))
+	addSalt(header, now)
 	toggleSalt(header)
 	return b
 }
 
 // toggleSalt turns the run in a salted header into the start of its nonce, or back.
 func toggleSalt(header []byte) {
-	subtle.XORBytes(header[prefixSize:], header[prefixSize:], header[2:2+downSalt])
+	subtle.XORBytes(header[prefixSize:], header[prefixSize:], saltOf(header))
 }

@@ -326,12 +326,12 @@ func TestRelayOfAnotherVersionIsExplained(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		r := startOwnRelay(t)
 		worldOf(t).SetFilter(func(_, _ netip.AddrPort, packet []byte) bool {
-			packet[0]++
+			packet[0] = hop.Salted + 1
 			return true
 		})
 		a := startDevice(t, "a", relayedOnly).join([]string{r.Address()}, false)
 		time.Sleep(10 * time.Millisecond)
-		if state := a.Relays(ids.Strand{})[0]; !strings.Contains(state.Problem, "speaks version 3 of the protocol and this device 2") {
+		if state := a.Relays(ids.Strand{})[0]; !strings.Contains(state.Problem, "speaks version 4 of the protocol and this device 3") {
 			t.Errorf("state = %+v", state)
 		}
 	})

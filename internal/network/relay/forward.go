@@ -105,7 +105,7 @@ func (t *turn) take(p *datagram.Packet) bool {
 		t.refuse(p, up.Conn, hop.OverQuota)
 		return false
 	}
-	if g := t.registry.guest(up.Conn); g != nil {
+	if g := t.registry.sender(up); g != nil {
 		// Storage's packets finish what has been started, so it is the others that go unread.
 		if t.shedder != nil && t.shedder.isStale(p.Waited) && !g.storage.Load() {
 			t.metrics.dropped[hop.Live].Inc()
@@ -120,8 +120,10 @@ func (t *turn) take(p *datagram.Packet) bool {
 
 // read acts on the frames of an authentic packet, and reports as [turn.take] does.
 func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool {
-	if !g.salted.Load() && speaksSalted(up, frames) {
-		g.salted.Store(true)
+	if !g.salted.Load() && speaksSalted(up, frames) && !t.registry.salt(g) {
+		t.remove(g)
+		t.refuse(p, up.Conn, hop.BadTicket) // so that it draws another id
+		return false
 	}
 	a := g.arrive(p, up.Counter, t.now)
 	if a.returned {

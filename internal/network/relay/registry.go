@@ -30,6 +30,7 @@ type registry struct {
 
 	mu           sync.RWMutex
 	guests       map[hop.ConnID]*guest
+	salted       map[uint32]*guest       // by short id
 	byDevice     map[ids.Device][]*guest // oldest first
 	reservations map[ids.Device]*guest
 	// spares are those reservations that last only until a home needs the place.
@@ -47,6 +48,7 @@ func newRegistry(maxReservations int) *registry {
 		connected:       fairshare.NewRoom(maxConnections),
 		reserved:        fairshare.NewRoom(maxReservations),
 		guests:          map[hop.ConnID]*guest{},
+		salted:          map[uint32]*guest{},
 		byDevice:        map[ids.Device][]*guest{},
 		reservations:    map[ids.Device]*guest{},
 		spares:          map[*guest]struct{}{},
@@ -66,6 +68,27 @@ func (r *registry) guest(id hop.ConnID) *guest {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.guests[id]
+}
+
+// sender returns the connection that a packet names, or nil.
+func (r *registry) sender(up hop.Up) *guest {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if up.IsShort() {
+		return r.salted[up.Conn.Short()]
+	}
+	return r.guests[up.Conn]
+}
+
+// salt moves a connection to version [hop.Salted], unless another has its short id or it has gone.
+func (r *registry) salt(g *guest) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.salted[g.id.Short()] == nil && r.guests[g.id] == g {
+		r.salted[g.id.Short()] = g
+		g.salted.Store(true)
+	}
+	return g.salted.Load()
 }
 
 func (r *registry) reservation(device ids.Device) *guest {
@@ -137,6 +160,9 @@ func (r *registry) leave(g *guest) {
 
 func (r *registry) drop(g *guest) {
 	delete(r.guests, g.id)
+	if g.salted.Load() {
+		delete(r.salted, g.id.Short())
+	}
 	r.connected.Add(g.source, -1)
 	r.release(g)
 	r.byDevice[g.Device] = slices.DeleteFunc(r.byDevice[g.Device], func(other *guest) bool { return other == g })

@@ -165,7 +165,7 @@ func TestPacketOfAnotherVersionIsToldThisOne(t *testing.T) {
 	withRelay(t, Config{}, func(t *testing.T, r *rig) {
 		v := r.visitor("a")
 		packet := v.seal(hop.KindHello, v.hello.Credential(v.pass))
-		packet[0]++
+		packet[0] = hop.Salted + 1
 		if v.exchange(packet); !v.wasRefused(hop.OtherVersion) {
 			t.Error("it was not told")
 		}

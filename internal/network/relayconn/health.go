@@ -230,7 +230,7 @@ func (c *Conn) missed(now time.Time) {
 	}
 	c.confirmed = false
 	if c.hello != nil && !c.hello.Salted && c.ticket == nil { // a hello has no salt, and may be repeated for hours
-		c.counter += hop.Salt(now) % maxLeap
+		c.counter += uint64(hop.Salt(now) % maxLeap)
 	}
 	if c.down || c.answeredAt.IsZero() {
 		c.nextEndpoint()
@@ -278,7 +278,7 @@ func (c *Conn) refused(now time.Time, version uint8, r hop.Refusal) {
 			c.ping(now)
 		}
 	case hop.BadTicket:
-		if c.ticket != nil {
+		if c.ticket != nil || c.pings < pingsToFail {
 			c.forgetKey()
 			c.ping(now)
 		}
@@ -302,7 +302,7 @@ func (c *Conn) refused(now time.Time, version uint8, r hop.Refusal) {
 		}
 		fallthrough
 	default:
-		c.failAddress(now, fmt.Sprintf("the relay speaks version %d of the protocol and this device %d; upgrade the older", version, hop.Version))
+		c.failAddress(now, fmt.Sprintf("the relay speaks version %d of the protocol and this device %d; upgrade the older", version, hop.Salted))
 	}
 }
 
