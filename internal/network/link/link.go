@@ -179,7 +179,7 @@ type Network interface {
 	// It may be lost, but outside the Early lane it is delivered at most once.
 	// A device in no circle can be answered for as long as the path that it opened lasts.
 	Send(to ids.Device, m Message)
-	// Unsent returns how many bytes of a lane's messages to a peer have yet to leave.
+	// Unsent returns how many bytes of a lane's messages to a peer have yet to leave. It takes no lock.
 	Unsent(to ids.Device, lane Lane) int
 	// UnsentOf is Unsent for one strand's messages in the Steady lane.
 	UnsentOf(to ids.Device, strand ids.Strand) int

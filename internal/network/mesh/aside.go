@@ -15,12 +15,13 @@ import (
 func (m *Mesh) StandAside(strand ids.Strand) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.collect()
 	now := time.Now()
 	if m.asideFor = strand; !m.standsAside(now) {
 		return
 	}
 	for _, p := range m.peers.byID {
-		p.queue.Clear()
+		p.dropQueue()
 		for _, c := range slices.Clone(p.circuits) {
 			c.close()
 		}

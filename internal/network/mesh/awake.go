@@ -43,6 +43,7 @@ func (m *Mesh) wake(listen string) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.awake = a
+	m.mail.serveBy(a.writer)
 	a.running.Go(func() { socket.Serve(m.receive) })
 	m.kick()
 	return nil
@@ -55,6 +56,8 @@ func (m *Mesh) sleep() {
 	}
 	m.linger()
 	m.mu.Lock()
+	m.mail.serveBy(nil)
+	m.collect()
 	now := time.Now()
 	for _, p := range m.peers.byID {
 		p.sleep(now)
@@ -78,6 +81,7 @@ func (m *Mesh) sleep() {
 func (m *Mesh) linger() {
 	for end := time.Now().Add(timing.Linger); time.Now().Before(end); time.Sleep(2 * timing.Granularity) {
 		m.mu.Lock()
+		m.collect()
 		busy := func(p *peer) bool { return p.isExpectingAnswer(time.Now()) }
 		waiting := m.awake.writing || slices.ContainsFunc(slices.Concat(m.schedule.ready, m.schedule.voters), busy) || slices.ContainsFunc(m.schedule.timers, busy) || m.calls.workers > 0
 		m.mu.Unlock()
@@ -101,6 +105,7 @@ func (m *Mesh) flush(a *awake) {
 	if m.awake != a {
 		return
 	}
+	m.collect()
 	now := time.Now()
 	m.relays.Tend(now)
 	m.fileRecords(now)

@@ -97,11 +97,13 @@ func (c *circuit) close() {
 	if p.current == c {
 		p.current = nil
 	}
+	p.recount()
 }
 
 // abandon drops what the session is sending. A stranger's route is kept, since nothing says where else it might be.
 func (c *circuit) abandon() {
 	c.Abandon()
+	c.peer.recount()
 	c.DropAcks()
 	c.punch.tries = 0
 	if !c.Established() {

@@ -20,6 +20,8 @@ type facts struct {
 	level            atomic.Uint32
 	total, totalLost atomic.Uint32
 	direct           atomic.Bool
+	// unsent is each lane's bytes, with those in the mailbox.
+	unsent [link.Bulk + 1]atomic.Int64
 }
 
 // moment is a time as one more than the nanoseconds since the mesh began, or zero for none.
@@ -37,9 +39,16 @@ func (m *moment) get(began time.Time) time.Time {
 // noFacts stands for a device that this one has had no dealings with.
 var noFacts facts
 
+// published finds a peer without the lock, or returns nil. Only its id and its facts may be read.
+func (m *Mesh) published(device ids.Device) *peer {
+	found, _ := m.facts.Load(device)
+	p, _ := found.(*peer)
+	return p
+}
+
 func (m *Mesh) factsOf(device ids.Device) *facts {
-	if f, ok := m.facts.Load(device); ok {
-		return f.(*facts)
+	if p := m.published(device); p != nil {
+		return &p.facts
 	}
 	return &noFacts
 }

@@ -4,6 +4,7 @@
 // A peer holds the messages for one device. Its circuit is a session and the route that its packets take now, through
 // a relay or direct. All of that outlasts sleep; only the socket comes and goes, with the goroutine that reads it
 // and the task that writes. One lock guards everything, and is not held for system calls, handshakes or the handler.
+// The strands' steps don't take it: they leave messages in a mailbox, and read a peer's published facts.
 package mesh
 
 import (
@@ -78,8 +79,9 @@ type Mesh struct {
 	// unregister is set if there are metrics.
 	unregister func()
 	began      time.Time
-	// facts has the [facts] of each peer, by its device.
+	// facts has each peer by its device, for the sake of its [facts].
 	facts sync.Map
+	mail  mailbox
 
 	switching sync.Mutex // orders Suspend, Resume and Close
 	closed    bool
@@ -160,60 +162,15 @@ func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
 // Loop implements [link.Network].
 func (m *Mesh) Loop() *loop.Loop { return m.loop }
 
-// Send implements [link.Network].
-func (m *Mesh) Send(to ids.Device, message link.Message) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	now := time.Now()
-	if m.awake == nil || m.standsAside(now) || message.Lane > link.Bulk || len(message.Data) > link.MaxMessage || !m.peer(to, now).enqueue(now, message) {
-		m.counts.dropped++
-	}
-	m.kick()
-}
-
 // aboutPeer returns a fact about a peer, or the zero value for a device that this one has had no dealings with.
 func aboutPeer[T any](m *Mesh, device ids.Device, fact func(*peer) T) (value T) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.collect()
 	if p := m.peers.byID[device]; p != nil {
 		return fact(p)
 	}
 	return value
-}
-
-// Unsent implements [link.Network].
-func (m *Mesh) Unsent(to ids.Device, lane link.Lane) int {
-	return aboutPeer(m, to, func(p *peer) int {
-		bytes := p.queue.Bytes(lane)
-		for _, c := range p.circuits {
-			bytes += c.Unsent(lane)
-		}
-		return bytes
-	})
-}
-
-// UnsentOf implements [link.Network].
-func (m *Mesh) UnsentOf(to ids.Device, strand ids.Strand) int {
-	flow := link.FlowOf(strand, link.Steady)
-	return aboutPeer(m, to, func(p *peer) int {
-		bytes := p.queue.FlowBytes(flow)
-		for _, c := range p.circuits {
-			bytes += c.UnsentOf(flow)
-		}
-		return bytes
-	})
-}
-
-// Delivering implements [link.Network].
-func (m *Mesh) Delivering(to ids.Device, lane link.Lane) bool {
-	return aboutPeer(m, to, func(p *peer) bool {
-		for _, c := range p.circuits {
-			if c.Delivering(lane) {
-				return true
-			}
-		}
-		return p.queue.Bytes(lane) > 0
-	})
 }
 
 // BulkFrom implements [link.Network].

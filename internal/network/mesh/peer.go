@@ -35,6 +35,8 @@ type peer struct {
 	mesh  *Mesh
 	id    ids.Device
 	queue session.Queue
+	// counted is the part of its facts' unsent bytes that has left the mailbox.
+	counted [link.Bulk + 1]int
 	// current takes the messages from the queue. The other circuits only finish theirs, and receive.
 	current  *circuit
 	circuits []*circuit
@@ -101,6 +103,7 @@ func (p *peer) enqueue(now time.Time, m link.Message) bool {
 		p.current.punch.messages++
 	}
 	p.mesh.schedule.now(p)
+	defer p.recount()
 	return p.queue.Push(now, m, limit)
 }
 
@@ -135,6 +138,7 @@ func (p *peer) serve(now time.Time) {
 		p.mesh.schedule.now(p)
 	}
 	p.mesh.schedule.at(p, at)
+	p.recount()
 }
 
 // isDraining reports whether an earlier session is still delivering messages that the current one must not overtake.
@@ -190,7 +194,7 @@ func (p *peer) add(c *circuit, now time.Time) {
 func (p *peer) giveUp(now time.Time) {
 	p.mesh.counts.dropped += int64(p.queue.Len(now))
 	p.droppedAt, p.wanted = now, false
-	p.queue.Clear()
+	p.dropQueue()
 	if c := p.current; c != nil {
 		// If its call was a replay, the peer can neither read this session nor say so, and only a new call will do.
 		if c.abandon(); c.mayBeReplay() && p.search.problem == problemSilent {
@@ -201,7 +205,7 @@ func (p *peer) giveUp(now time.Time) {
 
 // sleep acknowledges what has come, and forgets all that depends on being awake.
 func (p *peer) sleep(now time.Time) {
-	p.queue.Clear()
+	p.dropQueue()
 	for _, c := range slices.Clone(p.circuits) {
 		c.Abandon()
 		if c.route.isSet() && c.Established() && c.route.forwarder == nil { // a forwarder may have been put to sleep already

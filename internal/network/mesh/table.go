@@ -51,7 +51,7 @@ func (m *Mesh) peer(device ids.Device, now time.Time) *peer {
 		p = &peer{mesh: m, id: device, usedAt: now}
 		p.queue.Budget = &m.budget
 		m.peers.byID[device] = p
-		m.facts.Store(device, &p.facts)
+		m.facts.Store(device, p)
 	}
 	return p
 }
