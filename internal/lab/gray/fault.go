@@ -33,7 +33,7 @@ var Onsets = []string{sudden, creeping, intermittent}
 // Cases are those of a full run. A case is a victim, and after a colon the resource or kind to draw from.
 var Cases = []string{
 	control, "leader:disk", "leader:processor", "leader:link", "follower:disk", "follower:processor", "follower:link",
-	"relay:processor", "relay:link", allVoters, cutOff,
+	"relay:processor", "relay:link", "leader:uplink", "relay:large-loss", allVoters, cutOff,
 }
 
 // Fault is what was drawn for a case.

@@ -133,7 +133,7 @@ func (n *network) measure(ctx context.Context) (Trial, error) {
 	var offering sync.WaitGroup
 	offering.Go(func() { load.Books{n.busy}.Offer(ctx, n.env.Random(1), whole, n.Rate) })
 	offering.Go(func() { n.quiet.Offer(ctx, n.env.Random(2), whole, quietRate*float64(n.Quiet)) })
-	load.SleepUntil(ctx, fault.From)
+	n.measureNeeds(ctx, calm)
 	// The fault outlasts the load, or its end would make goodput of the last payments.
 	elections, err := n.sufferAndCount(ctx, load.Window{From: fault.From, To: fault.To.Add(time.Second)})
 	offering.Wait()

@@ -17,6 +17,8 @@ const (
 	disk      = "disk"
 	processor = "processor"
 	link      = "link"
+	// payload is a link that fails the packets of payments, and passes a ping.
+	payload = "payload"
 )
 
 const neighbours = "neighbours"
@@ -45,6 +47,10 @@ var kinds = []kind{
 	{"narrow", link, "Mbit/s each way", 20, 0.1, 0, onLinks(func(l *netlab.Link, mbit float64) {
 		rate := netlab.Rate(mbit * float64(netlab.Mbit))
 		l.Up, l.Down, l.Buffer = rate, rate, 500*time.Millisecond
+	})},
+	{"uplink", payload, "times too narrow an uplink", 1.5, 24, 0, (*network).narrowUplink},
+	{"large-loss", payload, "% of large packets lost each way", 45, 99, 0, onLinks(func(l *netlab.Link, percent float64) {
+		l.LargeLoss = percent / 100
 	})},
 }
 
@@ -84,6 +90,28 @@ func (n *network) ration(ctx context.Context, stoppedPerRunning float64) error {
 
 func (n *network) crowd(_ context.Context, loops float64) error {
 	return errors.Join(rig.Confine(n.victims[0].PID(), n.loops.Core), n.loops.Set(int(math.Round(loops))))
+}
+
+// narrowUplink leaves a victim a part of what it sent while all was calm, behind a deep buffer.
+func (n *network) narrowUplink(ctx context.Context, times float64) error {
+	return onLinks(func(l *netlab.Link, times float64) {
+		l.Up, l.Buffer = netlab.Rate(float64(n.needs[n.victims[0].Name])/times), 2*time.Second
+	})(n, ctx, times)
+}
+
+// measureNeeds lasts for a window, and records what each voter and relay sends in it.
+func (n *network) measureNeeds(ctx context.Context, w load.Window) {
+	servers := append(n.bed.Processes(devnet.Storage), n.bed.Processes(devnet.Relay)...)
+	before := map[string]int64{}
+	load.SleepUntil(ctx, w.From)
+	for _, p := range servers {
+		before[p.Name] = n.bed.Host(p).Traffic().SentBytes
+	}
+	load.SleepUntil(ctx, w.To)
+	n.needs = map[string]netlab.Rate{}
+	for _, p := range servers {
+		n.needs[p.Name] = netlab.Rate(8 * float64(n.bed.Host(p).Traffic().SentBytes-before[p.Name]) / w.Seconds())
+	}
 }
 
 func onLinks(worsen func(l *netlab.Link, amount float64)) func(*network, context.Context, float64) error {

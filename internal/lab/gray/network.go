@@ -31,6 +31,7 @@ type network struct {
 	victims []*devnet.Process
 	// disks has each voter's, by name, if the fault is of a disk.
 	disks  map[string]*slowsync.Disk
+	needs  map[string]netlab.Rate
 	jitter *rand.Rand
 	loops  rig.BusyLoops
 }

@@ -14,6 +14,8 @@ type Link struct {
 	Wander time.Duration
 	// Loss is the share of packets dropped each way, from 0 to 1.
 	Loss float64
+	// LargeLoss replaces it, if it is higher, for packets of over [LargePacket] bytes.
+	LargeLoss float64
 	// Up and Down cap what the host sends and receives. Zero is no cap.
 	Up, Down Rate
 	// Buffer is how much a cap queues before it drops packets. The default is a home router's.
@@ -25,6 +27,16 @@ type Link struct {
 }
 
 func (l Link) buffer() time.Duration { return cmp.Or(l.Buffer, 50*time.Millisecond) }
+
+// LargePacket is more than a ping, a probe or an acknowledgement takes, with its IP header.
+const LargePacket = 400
+
+func (l Link) lossOf(packet []byte) float64 {
+	if len(packet) > LargePacket {
+		return max(l.Loss, l.LargeLoss)
+	}
+	return l.Loss
+}
 
 func (l Link) carries(packet []byte) bool { return l.MTU == 0 || len(packet) <= l.MTU }
 

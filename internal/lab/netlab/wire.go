@@ -167,7 +167,7 @@ func (w *wire) plan(from *Host, packet []byte) (to *Host, due time.Duration, ok 
 	}
 	from.sentBytes.Add(int64(len(packet)))
 	from.sentPackets.Add(1)
-	if w.random.Float64() >= (1-from.link.Loss)*(1-to.link.Loss) {
+	if w.random.Float64() >= (1-from.link.lossOf(packet))*(1-to.link.lossOf(packet)) {
 		return nil, 0, false
 	}
 	arrived, ok := to.down.of(to, packet, destinationPort).admit(now, len(packet), to.link.Down, to.link)
