@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,9 @@ const (
 	pollLife = 10 * time.Minute
 	// A fellow is absent if it votes in none of so many strands. One strand alone may have a fault of its own there.
 	strandsSampled = 3
+	// Asking an absent fellow starts a search of every relay, and one that returns says so itself. So a report that is
+	// asked for routinely seeks only so many of those that have stayed silent.
+	soughtAgain = 16
 )
 
 // Health sums up the strands that a node stores.
@@ -73,12 +77,12 @@ type datedHealth struct {
 
 // Health takes a few seconds if a fellow is absent. It wakes no Raft group, and opens only the dormant strands that it asks in.
 func (n *Node) Health(ctx context.Context) (Health, error) {
-	return n.healthSince(ctx, time.Now().Add(-healthLife))
+	return n.healthSince(ctx, time.Now().Add(-healthLife), soughtAgain)
 }
 
 // AbsentFellows asks them anew.
 func (n *Node) AbsentFellows(ctx context.Context) Absences {
-	health, _ := n.healthSince(ctx, time.Now()) // if ctx has ended, so will whatever the caller does next
+	health, _ := n.healthSince(ctx, time.Now(), math.MaxInt) // if ctx has ended, so will whatever the caller does next
 	return health.Absences
 }
 
@@ -89,7 +93,7 @@ func (n *Node) storedStrands() []heldStrand {
 	})
 }
 
-func (n *Node) healthSince(ctx context.Context, since time.Time) (Health, error) {
+func (n *Node) healthSince(ctx context.Context, since time.Time, sought int) (Health, error) {
 	if err := n.health.lock.LockUnless(ctx); err != nil {
 		return Health{}, err
 	}
@@ -98,7 +102,7 @@ func (n *Node) healthSince(ctx context.Context, since time.Time) (Health, error)
 		return last.Health, nil
 	}
 	stored := n.storedStrands()
-	health, err := n.pollFellows(ctx, stored)
+	health, err := n.pollFellows(ctx, stored, sought)
 	if err != nil {
 		return Health{}, err
 	}
@@ -130,7 +134,7 @@ func (n *Node) turnoutOf(s heldStrand, absent []ids.Device) strand.Turnout {
 }
 
 // pollFellows fills in all but the counts of strands in trouble. The caller holds the lock.
-func (n *Node) pollFellows(ctx context.Context, stored []heldStrand) (Health, error) {
+func (n *Node) pollFellows(ctx context.Context, stored []heldStrand, sought int) (Health, error) {
 	shared := map[ids.Device][]heldStrand{}
 	for _, s := range stored {
 		for _, d := range s.voters() {
@@ -144,7 +148,8 @@ func (n *Node) pollFellows(ctx context.Context, stored []heldStrand) (Health, er
 		polls[d] = new(*cmp.Or(n.health.polls[d], new(poll)))
 	}
 	slices.SortStableFunc(devices[min(len(devices), mainFellows):], func(a, b ids.Device) int { return polls[a].at.Compare(polls[b].at) })
-	askInTurn(ctx, devices, polls, func(d ids.Device) poll { return n.pollFellow(ctx, d, shared[d]) })
+	asked := spareTheSilent(devices, polls, sought, n.device.Network.Heard, func(d ids.Device) int { return len(shared[d]) })
+	askInTurn(ctx, asked, polls, func(d ids.Device) poll { return n.pollFellow(ctx, d, shared[d]) })
 	if ctx.Err() != nil { // those who had yet to answer would pass for absent
 		return Health{}, ctx.Err()
 	}
@@ -161,6 +166,22 @@ func (n *Node) pollFellows(ctx context.Context, stored []heldStrand) (Health, er
 		}
 	}
 	return health, nil
+}
+
+// spareTheSilent leaves out all but a few of the fellows that were lately absent, and have not been heard since.
+// Those few have been left alone the longest for each strand that they share, so a dead host is always among them.
+func spareTheSilent(devices []ids.Device, polls map[ids.Device]*poll, few int, heard func(ids.Device) time.Time, strands func(ids.Device) int) []ids.Device {
+	now := time.Now()
+	silent := slices.DeleteFunc(slices.Clone(devices), func(d ids.Device) bool {
+		return !polls[d].absent || now.Sub(polls[d].at) >= pollLife || !heard(d).Before(polls[d].at)
+	})
+	neglect := func(d ids.Device) time.Duration { return now.Sub(polls[d].at) * time.Duration(strands(d)) }
+	slices.SortStableFunc(silent, func(a, b ids.Device) int { return cmp.Compare(neglect(b), neglect(a)) })
+	spared := map[ids.Device]bool{}
+	for _, d := range silent[min(len(silent), few):] {
+		spared[d] = true
+	}
+	return slices.DeleteFunc(slices.Clone(devices), func(d ids.Device) bool { return spared[d] })
 }
 
 // askInTurn asks the first maxFellows, and then any others of whom nothing recent is known. Those for whom there is

@@ -135,11 +135,20 @@ func (s *Strand) SaidFull(voter ids.Device) bool { return s.local.Courier.SaidFu
 func (s *Strand) Absent(ctx context.Context, since time.Time) []ids.Device {
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
-	for {
-		if len(s.local.Courier.Absent(since)) == 0 || s.local.Courier.Poll(ctx) != nil || !task.Sleep(ctx, timing.FirstRetry) {
-			return s.local.Courier.Absent(since)
+	// Each poll asks the voters that are there too, so one that is away is asked less and less often.
+	var pollAt time.Time
+	for polls := 1; len(s.local.Courier.Absent(since)) > 0; {
+		if !time.Now().Before(pollAt) {
+			if s.local.Courier.Poll(ctx) != nil {
+				break
+			}
+			pollAt, polls = time.Now().Add(task.Backoff(polls, timing.FirstRetry, timing.Answer/3)), polls+1
+		}
+		if !task.Sleep(ctx, timing.FirstRetry) {
+			break
 		}
 	}
+	return s.local.Courier.Absent(since)
 }
 
 // NoRoom says so if the voters that were just asked are too full to be a majority.
