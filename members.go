@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
-	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/transactions/txn"
@@ -51,14 +49,13 @@ func (s *Strand) Members(ctx context.Context, opts ...Option) ([]Member, error) 
 
 func membersOf(r *roster.Roster) []Member {
 	devices := map[string][]Device{}
-	for _, id := range slices.SortedFunc(maps.Keys(r.Devices), ids.Device.Compare) {
-		d := r.Devices[id]
+	for d := range r.Devices.All() {
 		devices[d.Member] = append(devices[d.Member], Device{
-			ID: id.String(), Name: d.Name, Joined: d.Joined, Storage: d.Storage, Host: d.Host, Removed: d.Removed, AddedBy: d.AddedBy,
+			ID: d.ID.String(), Name: d.Name, Joined: d.Joined, Storage: d.Storage, Host: d.Host, Removed: d.Removed, AddedBy: d.AddedBy,
 		})
 	}
-	members := make([]Member, 0, len(r.Members))
-	for _, m := range r.Members {
+	members := make([]Member, 0, r.Members.Len())
+	for m := range r.Members.All() {
 		members = append(members, Member{ID: m.ID, Name: m.Name, Can: m.Caps.String(), Role: m.Role, Removed: m.Removed, Devices: append([]Device{}, devices[m.ID]...)})
 	}
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) })

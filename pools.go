@@ -117,8 +117,8 @@ func (p *Pool) Remove(ctx context.Context, host string) (Position, error) {
 		return 0, err
 	}
 	t, _ := r.Find(host) // RemoveHost refuses what is not found
-	if d := r.Devices[t.Device]; r.Pool.Host(d.ID) != nil && !d.Host {
-		return positionOf(p.own.change(ctx, roster.Grant(d.ID.String(), r.Members[d.Member].Caps))) // a keeper stays one
+	if d := r.Devices.Get(t.Device); r.Pool.Host(d.ID) != nil && !d.Host {
+		return positionOf(p.own.change(ctx, roster.Grant(d.ID.String(), r.Members.Get(d.Member).Caps))) // a keeper stays one
 	}
 	position, err := p.own.RemoveHost(ctx, host)
 	if errors.Is(err, ErrNotFound) {

@@ -154,5 +154,5 @@ func (s *Strand) joinedLater(ctx context.Context, device string) (bool, error) {
 		return false, err
 	}
 	id, err := ids.ParseDevice(device)
-	return !r.Devices[id].Removed && r.Devices[id].Since > r.Devices[s.strand().node.Device()].Since, err
+	return !r.Devices.Get(id).Removed && r.Devices.Get(id).Since > r.Devices.Get(s.strand().node.Device()).Since, err
 }

@@ -50,7 +50,7 @@ func restoreWarnings(r *roster.Roster, now time.Time) (warnings []string) {
 			undone = fmt.Sprint("undid the commit at position ", one.Through)
 		}
 		warnings = append(warnings, fmt.Sprintf("a restore on %s, at position %d, %s. Ask %s, who made it, before you make an undone write again",
-			one.Time.Format(time.DateOnly), one.Position, undone, r.Members[one.Member].Name))
+			one.Time.Format(time.DateOnly), one.Position, undone, r.Members.Get(one.Member).Name))
 	}
 	return warnings
 }

@@ -19,7 +19,7 @@ func setupWarnings(name string, r *roster.Roster) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf(format, args...))
 		}
 	}
-	admins := r.Active(func(d roster.Device) bool { return r.Members[d.Member].Caps.Has(caps.Admin) })
+	admins := r.Active(func(d roster.Device) bool { return r.Members.Get(d.Member).Caps.Has(caps.Admin) })
 	warn(len(admins) == 1 && len(r.RecoveryKeys()) == 0, "there is one admin device and no recovery key, so losing that device would leave "+
 		"the strand with no admin for good. On it, run `strandline recovery-key %s`, or grant admin to another member", name)
 

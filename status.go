@@ -130,7 +130,7 @@ func (s *Strand) status() Status {
 		for _, restore := range r.Restores {
 			status.Restores = append(status.Restores, restoreOf(restore))
 		}
-		if !r.Devices[self].Host { // whose operator can do nothing about them
+		if !r.Devices.Get(self).Host { // whose operator can do nothing about them
 			status.Warnings = append(status.Warnings, setupWarnings(status.Strand, r)...)
 			status.Warnings = append(status.Warnings, restoreWarnings(r, time.Now())...)
 		}

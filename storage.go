@@ -73,7 +73,7 @@ func (s *Strand) AddHost(ctx context.Context, address string) error {
 		return err
 	}
 	if _, _, stranger := r.Authority(host.Device); stranger == nil {
-		return s.resumeHost(ctx, address, r.Devices[host.Device])
+		return s.resumeHost(ctx, address, r.Devices.Get(host.Device))
 	}
 	relays, err := s.adoptRelays(ctx, r, host.Relays)
 	if err != nil {
@@ -166,7 +166,7 @@ func (s *Strand) RemoveHost(ctx context.Context, address string) (Position, erro
 		return 0, err
 	}
 	target, err := r.Find(address)
-	if err != nil || !r.Devices[target.Device].Host && !slices.ContainsFunc(r.DevicesOf(target.Member), func(d roster.Device) bool { return d.Host }) {
+	if err != nil || !r.Devices.Get(target.Device).Host && !slices.ContainsFunc(r.DevicesOf(target.Member), func(d roster.Device) bool { return d.Host }) {
 		return 0, failure.New(ErrNotFound, "the strand has no such host")
 	}
 	return s.remove(ctx, target.Member)

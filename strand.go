@@ -120,7 +120,7 @@ func (s *Strand) mayOnlyRead() bool {
 	if err != nil {
 		return false
 	}
-	member, known := r.Members[s.strand().Member()]
+	member, known := r.Members.Find(s.strand().Member())
 	return known && !member.Caps.ChangesData()
 }
 

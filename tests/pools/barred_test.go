@@ -142,7 +142,7 @@ func TestAnEvictionThatIsCutShortBarsTheGuestOnceItHasGone(t *testing.T) {
 		w.within(replaceAfter, "the hosts vote", w.whole)
 		host, fellows := w.holders("s0")[0], w.holders("s0")[1:]
 		hasRemoved := func(m *machine) bool {
-			return must(must(node.Unwrap(m.Node).Strand("s0")).Roster()).Devices[must(ids.ParseDevice(host.id))].Removed
+			return must(must(node.Unwrap(m.Node).Strand("s0")).Roster()).Devices.Get(must(ids.ParseDevice(host.id))).Removed
 		}
 		ctx, cancel := context.WithCancel(w.Context())
 		evicting := make(chan error)

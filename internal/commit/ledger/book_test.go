@@ -93,7 +93,7 @@ func (d *desk) store(member, key string, e keytable.Entry, patience time.Duratio
 }
 
 func (d *desk) inherit(founded time.Time, next uint64) {
-	r := &roster.Roster{Devices: map[ids.Device]roster.Device{{1}: {Joined: founded}}}
+	r := &roster.Roster{Devices: roster.DevicesFrom(roster.Device{ID: ids.Device{1}, Joined: founded})}
 	d.do(func(s programs.System) (err error) {
 		d.Forgettings, err = Inherited(s, r, d.Now, next)
 		return err

@@ -67,7 +67,7 @@ func (o *Outbox) author() string {
 // listedMember returns the device's member by the roster, or "".
 func (o *Outbox) listedMember() string {
 	if r := o.roster(); r != nil {
-		return r.Devices[o.Device].Member
+		return r.Devices.Get(o.Device).Member
 	}
 	return ""
 }

@@ -39,7 +39,7 @@ func (h *head) onRecord(author ids.Device, program []byte, work func() error) er
 			written = claim.EncodeWithin(engine.MaxRecordedBytes)
 		}
 		b.authors = append(b.authors, &changelogpb.Step{
-			Device: author[:], Member: h.roster.Devices[author].Member, Restores: h.roster.Restores.Latest() == h.position,
+			Device: author[:], Member: h.roster.Devices.Get(author).Member, Restores: h.roster.Restores.Latest() == h.position,
 			Footprint: written,
 		})
 		h.footprints.note(footprint{h.position, b.now, written})

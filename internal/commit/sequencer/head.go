@@ -270,7 +270,7 @@ func (h *head) findVerdict(j *job) error {
 	}
 	member, allowed, denial := h.roster.Authority(j.from)
 	// Storage that is restored from such a copy must still get its seat, since the strand counts on it. No Op is ever queued.
-	if device := h.roster.Devices[j.from]; denial == nil && j.submit.GetJoinedAt() < device.Since && (!device.Storage || j.tx.GetOp() == nil) {
+	if device := h.roster.Devices.Get(j.from); denial == nil && j.submit.GetJoinedAt() < device.Since && (!device.Storage || j.tx.GetOp() == nil) {
 		denial = protocol.ErrJoinedAgain
 	}
 	if session.share, err = h.memory.shareOf(member, allowed); err != nil {
@@ -512,7 +512,7 @@ func (h *head) lapseInvitations(latest time.Time) error {
 
 func (h *head) changeRoster(done roster.Outcome) {
 	b := h.open
-	for _, d := range h.roster.Active(func(d roster.Device) bool { return d.Storage && !done.Roster.Devices[d.ID].Storage }) {
+	for _, d := range h.roster.Active(func(d roster.Device) bool { return d.Storage && !done.Roster.Devices.Get(d.ID).Storage }) {
 		h.storedUntil[d.ID] = h.position + 1
 	}
 	h.roster, b.rosterIDs, b.rosterNarrowed = done.Roster, append(b.rosterIDs, done.Touched...), b.rosterNarrowed || !done.OnlyAdds
@@ -522,7 +522,7 @@ func (h *head) changeRoster(done roster.Outcome) {
 // mayBeSeated errs towards yes: a device may be given a seat until the loss of its storage has been applied.
 func (h *head) mayBeSeated(d ids.Device) bool {
 	state := h.Replica.State()
-	return state.Position < h.storedUntil[d] || state.Roster.Devices[d].Storage || h.Seated(d)
+	return state.Position < h.storedUntil[d] || state.Roster.Devices.Get(d).Storage || h.Seated(d)
 }
 
 // isVerdict tells a transaction's own failure from a fault of this machine.

@@ -76,7 +76,7 @@ func (h *head) recall(j *job, earlier *wire.Verdict, denial *ledger.Denial, memb
 
 // deny answers a removed device.
 func (h *head) deny(j *job, cause error) error {
-	device, former := h.roster.Devices[j.from], j.tx.GetMember()
+	device, former := h.roster.Devices.Get(j.from), j.tx.GetMember()
 	h.open.uncertain = h.open.uncertain || !h.Replica.State().Removed(j.from)
 	denial := &ledger.Denial{Cause: cause, ByOwnWord: former != ""}
 	if former == "" && device.Removed {
@@ -172,18 +172,18 @@ func (h *head) doubtIfAnothers(j *job, v *wire.Verdict) error {
 	if !j.tx.GetMemberUnknown() || v.GetFailure() == nil {
 		return nil
 	}
-	device, known := h.roster.Devices[j.from]
+	device, known := h.roster.Devices.Find(j.from)
 	write := ledger.WriteOf(j.tx, false)
 	if !known || write.Digest == 0 {
 		return nil
 	}
 	h.takeTime()
-	for member := range h.roster.Members {
-		e, err := h.keyEntry(j, member)
+	for member := range h.roster.Members.All() {
+		e, err := h.keyEntry(j, member.ID)
 		if err != nil {
 			return err
 		}
-		if member != device.Member && slices.ContainsFunc(e.Rows, func(r ledger.Row) bool { return r.IsCommitOf(write) }) {
+		if member.ID != device.Member && slices.ContainsFunc(e.Rows, func(r ledger.Row) bool { return r.IsCommitOf(write) }) {
 			v.Failure = wire.FailureOf(failure.New(failure.UnknownOutcome, "this attempt did not commit, but the same write has committed under its key as another member. "+
 				"The id doesn't say whose it was, so if this device has been another member's, don't make the write again"))
 			return nil

@@ -137,7 +137,7 @@ func (h *head) checkUndo(j *job) error {
 	if err := h.roster.Restores.CheckNotUndone(undo.Position); err != nil {
 		return err
 	}
-	if !h.roster.Members[h.roster.Devices[j.from].Member].Caps.Has(caps.Admin) {
+	if !h.roster.Members.Get(h.roster.Devices.Get(j.from).Member).Caps.Has(caps.Admin) {
 		return engine.ErrUndoNeedsAdmin() // before a claim of any size is decoded
 	}
 	claim, ok := undo.Claimed()
@@ -159,7 +159,7 @@ func (h *head) noteUndo(j *job, position uint64) error {
 }
 
 func (h *head) listRestore(s programs.System, j *job, restore roster.Restore, asOf uint64) error {
-	restore.Position, restore.Member, restore.Time = h.position, h.roster.Devices[j.from].Member, h.open.now
+	restore.Position, restore.Member, restore.Time = h.position, h.roster.Devices.Get(j.from).Member, h.open.now
 	done, err := h.roster.NoteRestore(s, restore, asOf)
 	if err == nil {
 		h.changeRoster(done)

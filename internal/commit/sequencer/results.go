@@ -40,7 +40,7 @@ func (r *recentResults) remember(position uint64, results []byte) {
 // findResults returns nil if neither the log nor the transaction's key has the results of its verdict.
 func (h *head) findResults(j *job, v *wire.Verdict) ([]byte, error) {
 	if j.tx.GetKey() != "" {
-		e, err := h.keyEntry(j, h.roster.Devices[j.from].Member)
+		e, err := h.keyEntry(j, h.roster.Devices.Get(j.from).Member)
 		if results := e.ResultsOf(ledger.WriteOf(j.tx, false), v, h.open.now); results != nil || err != nil {
 			return results, err
 		}

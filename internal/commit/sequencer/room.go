@@ -137,7 +137,7 @@ func (h *head) checkJoinersRoom(j *job, done roster.Outcome) error {
 	switch {
 	case len(done.Touched) == 0:
 		return nil
-	case room == 0 && roster.IsRedeem(j.tx.GetOp()) && done.Roster.Devices[j.from].Storage:
+	case room == 0 && roster.IsRedeem(j.tx.GetOp()) && done.Roster.Devices.Get(j.from).Storage:
 		return failure.New(failure.Invalid, "this device would store the strand, so it needs a copy. Nothing is used up: join again without --no-copy")
 	case room == 0 || size <= room:
 		return nil

@@ -249,7 +249,7 @@ func (s *Sequencer) start() {
 func (s *Sequencer) memberOf(from ids.Device, m *wire.Submit) (string, error) {
 	state := s.Replica.State()
 	if state.Admits(from) {
-		return state.Roster.Devices[from].Member, nil
+		return state.Roster.Devices.Get(from).Member, nil
 	}
 	if txs := m.GetTransactions(); !state.Removed(from) && (len(txs) != 1 || !roster.IsRedeem(txs[0].GetOp())) {
 		return "", failure.New(failure.Forbidden, "this device is not a member of the strand")

@@ -173,7 +173,7 @@ func TestALeaderAsksOnlyAMajorityOfVoters(t *testing.T) {
 		named := sent.Load().GetSubmit().GetEarlyFrom()
 		r, err := leader.strand().Roster()
 		c.must(err)
-		for i, seats := range [][]uint64{named[:1], {named[0], named[0]}, {named[0], r.Devices[leader.id].Seat}, {named[0], 12345}, named} {
+		for i, seats := range [][]uint64{named[:1], {named[0], named[0]}, {named[0], r.Devices.Get(leader.id).Seat}, {named[0], 12345}, named} {
 			time.Sleep(time.Second)
 			e := envelopeOf(wire.Marshal(sent.Load()))
 			e.GetSubmit().EarlyFrom = seats

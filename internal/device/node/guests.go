@@ -83,8 +83,8 @@ func (n *Node) MayHaveBrought(device ids.Device, s *strand.Strand) bool {
 	if err != nil {
 		return n.config.Host != nil // its copy has yet to come
 	}
-	self := r.Devices[n.device.Self]
-	return self.Host && r.Pool == nil && self.AddedBy == r.Devices[device].Member
+	self := r.Devices.Get(n.device.Self)
+	return self.Host && r.Pool == nil && self.AddedBy == r.Devices.Get(device).Member
 }
 
 // IsGuest tells the strands that this node stores for others from those of its own member.

@@ -137,7 +137,7 @@ func (n *Node) creatorFor(ctx context.Context, sender ids.Device, request *wire.
 // A keeper that has stopped being a host stays a member.
 func movesGuests(pool *strand.Strand, id ids.Device) bool {
 	r, err := pool.Roster()
-	return err == nil && (r.Devices[id].Host || r.Admits(id))
+	return err == nil && (r.Devices.Get(id).Host || r.Admits(id))
 }
 
 func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.Enlist) (err error) {

@@ -175,7 +175,7 @@ func TestAnOutlineIsSavedAsThatOfTheHistoryWhichGaveIt(t *testing.T) {
 				c.Error("the renewal gave", err)
 			}
 			m := s.Membership()
-			if r, _ := roster.FromOutline(m.GetOutline()); r.Devices[admin.id].Storage && m.GetOutlineHistory() == 0 {
+			if r, _ := roster.FromOutline(m.GetOutline()); r.Devices.Get(admin.id).Storage && m.GetOutlineHistory() == 0 {
 				c.Error("the recovery's outline is saved as the first history's")
 			}
 		}()

@@ -199,8 +199,8 @@ func TestTheCommitThatAdmitsASecondDeviceIsWitnessed(t *testing.T) {
 			c.Error("it has joined")
 		}
 		members, err := d.strand().Roster()
-		if c.must(err); len(members.Devices) != 1 {
-			c.Error("the strand has", len(members.Devices), "devices")
+		if c.must(err); members.Devices.Len() != 1 {
+			c.Error("the strand has", members.Devices.Len(), "devices")
 		}
 	})
 }

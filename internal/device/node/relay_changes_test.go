@@ -173,7 +173,7 @@ func TestAFellowsTicketDoesNotUnmaskAnEmptiedDevice(t *testing.T) {
 		r, err := nosy.strand().Roster()
 		w.must(err)
 		id := nosy.strand().ID()
-		ticket := &wire.Ticket{Name: "s", Relays: addressesOf(listed, trap), Consent: r.Devices[hidden.id].Consent, Councils: []*wire.Council{voter.strand().Membership().GetCouncil()}}
+		ticket := &wire.Ticket{Name: "s", Relays: addressesOf(listed, trap), Consent: r.Devices.Get(hidden.id).Consent, Councils: []*wire.Council{voter.strand().Membership().GetCouncil()}}
 		voter.stop()
 		hidden.empty()
 		w.restartWith(hidden, listed)

@@ -150,7 +150,7 @@ func TestAFormerVotersTicketDoesNotUnmaskAnEmptiedDevice(t *testing.T) {
 		hidden, id := w.admit(former, w.newNode(), "write"), former.strand().ID()
 		r, err := former.strand().Roster()
 		w.must(err)
-		ticket := &wire.Ticket{Name: "s", Relays: addressesOf(listed, trap), Consent: r.Devices[hidden.id].Consent, Councils: []*wire.Council{former.strand().Membership().GetCouncil()}}
+		ticket := &wire.Ticket{Name: "s", Relays: addressesOf(listed, trap), Consent: r.Devices.Get(hidden.id).Consent, Councils: []*wire.Council{former.strand().Membership().GetCouncil()}}
 		hidden.empty()
 		w.handOver(former).stop()
 		w.restartWith(former, listed)

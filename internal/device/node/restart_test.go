@@ -40,7 +40,7 @@ func (d *device) seatID() uint64 {
 	d.Helper()
 	r, err := d.strand().Roster()
 	d.must(err)
-	return r.Devices[d.id].Seat
+	return r.Devices.Get(d.id).Seat
 }
 
 // hangWhile restarts a device on a disk whose syncs wait for as long as a flag is set.

@@ -18,7 +18,7 @@ func TestAJoinerThatSleepsAtAnyMomentFindsLaterVoters(t *testing.T) {
 				w.slowDown(phone)
 				l, joiner := w.link(founder, "write"), phone.node
 				go func() { _, _ = joiner.Join(w.Context(), l, "phone") }() // it is cut short
-				for r, _ := founder.strand().Roster(); len(r.Devices) < 2; r, _ = founder.strand().Roster() {
+				for r, _ := founder.strand().Roster(); r.Devices.Len() < 2; r, _ = founder.strand().Roster() {
 					time.Sleep(time.Millisecond)
 				}
 				time.Sleep(after)

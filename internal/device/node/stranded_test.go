@@ -169,7 +169,7 @@ func TestVouchingTakesBackASeatThatWasAboutToBeReplaced(t *testing.T) {
 		for began := time.Now(); ; time.Sleep(oneWay / 2) {
 			if r, err := leader.strand().Roster(); err != nil || time.Since(began) > time.Minute {
 				c.Fatal("it has asked for no new seat:", err)
-			} else if r.Devices[rebooted.id].Seat != seat {
+			} else if r.Devices.Get(rebooted.id).Seat != seat {
 				break
 			}
 		}

@@ -98,7 +98,7 @@ func TestAnOnlyVoterThatGoesBackIntoTheFirstJoinHearsItsRelays(t *testing.T) {
 			time.Sleep(time.Minute)
 			_ = d.tryRead() // which has it apply its log, if it may
 			members, err := d.strand().Roster()
-			if c.must(err); len(members.Devices) > 1 { // or it is a strand of one device, which commits alone
+			if c.must(err); members.Devices.Len() > 1 { // or it is a strand of one device, which commits alone
 				d.wantNoQuorum()
 			}
 		})

@@ -195,7 +195,7 @@ func (m *move) dismiss(ctx context.Context, host ids.Device) error {
 	if err = cmp.Or(err, m.commit(ctx, roster.Dismiss(host))); err != nil {
 		return err
 	}
-	if m.shed = (ids.Device{}); r.Devices[host].Storage {
+	if m.shed = (ids.Device{}); r.Devices.Get(host).Storage {
 		m.awaitVote(ctx, host, false, time.Second)
 	} else if host == m.self {
 		m.guest.NoteRemoval() // which has the node delete its copy

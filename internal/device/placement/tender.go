@@ -97,7 +97,7 @@ func (t *Tender) Pool() (Pool, *strand.Strand, error) {
 // Stores reports whether a pool's own strand counts on a host, or is about to.
 func Stores(own *strand.Strand, host ids.Device) bool {
 	r, err := own.Roster()
-	return err != nil || r.Devices[host].Storage || slices.Contains(own.Voters(), host)
+	return err != nil || r.Devices.Get(host).Storage || slices.Contains(own.Voters(), host)
 }
 
 // formerPool returns the address of the pool that has removed this host. It goes on moving that pool's guests off itself,

@@ -97,11 +97,11 @@ func (w *world) audit(members, removed []client) (audit check.Audit) {
 	if err != nil {
 		return audit
 	}
-	for id := range r.Devices {
-		audit.Devices = append(audit.Devices, id.String())
+	for d := range r.Devices.All() {
+		audit.Devices = append(audit.Devices, d.ID.String())
 	}
 	for _, c := range removed {
-		if device, held := r.Devices[c.id], c.strand.Status().Position; device.Removed && held >= device.Since {
+		if device, held := r.Devices.Get(c.id), c.strand.Status().Position; device.Removed && held >= device.Since {
 			w.report(check.RemovedReads, "%s was removed at %d, and holds position %d", c.name, device.Since, held)
 		}
 	}

@@ -244,7 +244,7 @@ func syncDir(fs vfs.FS, name string) error {
 func (m *machine) seat() uint64 {
 	if s := m.strand(); s != nil {
 		if r, err := s.Roster(); err == nil {
-			return r.Devices[m.id].Seat
+			return r.Devices.Get(m.id).Seat
 		}
 	}
 	return 0

@@ -19,5 +19,5 @@ func Ahead(r *replica.Replica, index uint64, maxBytes int) []*wire.Entry {
 // MayGetAhead reports whether the feed would bring a device those entries, given that none of them changes the roster.
 func MayGetAhead(r *replica.Replica, d ids.Device, paths Paths) bool {
 	state := r.State()
-	return state.Index >= state.LogFrom(d) && state.Roster.MayGetPages(d, paths.Level) == nil && !state.Roster.Devices[d].Storage
+	return state.Index >= state.LogFrom(d) && state.Roster.MayGetPages(d, paths.Level) == nil && !state.Roster.Devices.Get(d).Storage
 }

@@ -9,7 +9,7 @@ import (
 // Dormant is what spares a replica that is opened again from reading its pages.
 type Dormant struct {
 	at        point
-	roster    roster.Packed
+	roster    *roster.Roster
 	freePages uint32
 	rested    time.Time
 }
@@ -29,5 +29,5 @@ func (r *Replica) Fold(shed func(upTo uint64)) *Dormant {
 	if !state.Usable() {
 		return nil
 	}
-	return &Dormant{point{state.Index, state.Checksum}, state.Roster.Pack(), r.freePages.Load(), r.rested}
+	return &Dormant{point{state.Index, state.Checksum}, state.Roster, r.freePages.Load(), r.rested}
 }

@@ -73,7 +73,7 @@ func (s *State) LogFrom(d ids.Device) uint64 {
 	if !s.Admits(d) {
 		return math.MaxUint64
 	}
-	return s.Roster.Devices[d].LogFrom
+	return s.Roster.Devices.Get(d).LogFrom
 }
 
 // Removed reports whether a device was once a member and no longer is.
@@ -191,7 +191,7 @@ func (r *Replica) reload() error {
 	r.Quota.Count(r.Strand, int64(head.Count())*pages.Size)
 	next := &State{Mark: head.Mark(), Config: new(wire.Config), lineage: newLineage()}
 	if d := r.Dormant; d != nil && d.at == (point{next.Index, next.Checksum}) {
-		next.Roster, r.rested = d.roster.Unpack(), d.rested
+		next.Roster, r.rested = d.roster, d.rested
 		r.freePages.Store(d.freePages)
 	} else {
 		r.noteFreePages(head)

@@ -134,7 +134,7 @@ func (c *Copier) isLackingIn(ctx context.Context, staged pages.Source, mark stor
 // awaitNeed holds a copy back while only this device's readers could want it, and it dozes. In moments of a few seconds
 // it might never overtake a busy strand, and would fetch the same pages each time.
 func (c *Copier) awaitNeed(ctx context.Context) {
-	if facts := c.Facts(); facts.Continuable() && !facts.Replica.Roster.Devices[facts.Self].Storage && !c.Replica.Watched() {
+	if facts := c.Facts(); facts.Continuable() && !facts.Replica.Roster.Devices.Get(facts.Self).Storage && !c.Replica.Watched() {
 		c.doze.Await(ctx)
 	}
 }

@@ -79,7 +79,7 @@ func (p *peerDonors) list() (devices []ids.Device) {
 func (p *peerDonors) otherOwnDevices() (devices []ids.Device) {
 	s := p.strand
 	if r := s.Replica.State().Roster; r != nil {
-		for _, d := range r.DevicesOf(r.Devices[s.Device.Self].Member) {
+		for _, d := range r.DevicesOf(r.Devices.Get(s.Device.Self).Member) {
 			if !d.Storage && d.ID != s.Device.Self {
 				devices = append(devices, d.ID)
 			}
@@ -90,5 +90,5 @@ func (p *peerDonors) otherOwnDevices() (devices []ids.Device) {
 
 // fellows returns a test for the devices of the same member as d.
 func fellows(r *roster.Roster, d ids.Device) func(ids.Device) bool {
-	return func(other ids.Device) bool { return r != nil && r.Devices[other].Member == r.Devices[d].Member }
+	return func(other ids.Device) bool { return r != nil && r.Devices.Get(other).Member == r.Devices.Get(d).Member }
 }

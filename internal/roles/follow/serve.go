@@ -23,7 +23,7 @@ func ServePages(ctx context.Context, s *local.Strand, source *feed.Source, to id
 	}
 	var receiver roster.Device
 	if state.Roster != nil {
-		receiver = state.Roster.Devices[to]
+		receiver = state.Roster.Devices.Get(to)
 	}
 	body, err := s.Device.Donor.Serve(ctx, to, s.ID, catchup.Holdings{
 		Head: func() *store.Snapshot {

@@ -90,7 +90,7 @@ func storageSeats(r *roster.Roster) map[ids.Device]uint64 {
 // A seat in doubt is given up only if it is expendable, since only a majority without it can grant another.
 func (s *Seat) Announcement(ctx context.Context, expendable bool) ([]byte, error) {
 	f := s.Facts()
-	if announced := f.Replica.Roster.Devices[f.Self].Seat; announced != 0 && announced != s.forsaken.Load() && f.Seated() && f.LacksSeat() {
+	if announced := f.Replica.Roster.Devices.Get(f.Self).Seat; announced != 0 && announced != s.forsaken.Load() && f.Seated() && f.LacksSeat() {
 		s.Log.Warn("another copy of this device has asked for its vote; stop one of them")
 		task.Sleep(ctx, rivalPause)
 	}

@@ -9,14 +9,28 @@ import (
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
+// worthAnIndex is the size of roster from which a walk costs more than encoding an outline.
+const worthAnIndex = 64
+
 // hasOutline reports whether a digest is that of the outline which a member would now be sent.
 // One that isn't told so fetches the outline when its own is old, and waits its turn for that.
 func (s *Seat) hasOutline(member ids.Device, digest []byte) bool {
 	r := s.Replica.State().Roster
-	if len(digest) == 0 || r == nil || !s.walks.allow(time.Now(), len(r.Devices)) {
+	if len(digest) == 0 || r == nil {
 		return false
 	}
-	outline, err := r.Outline(member, false)
+	index := s.outlines.Load()
+	if !index.Fits(r) {
+		if !s.walks.allow(time.Now(), r.Devices.Len()) {
+			return false
+		}
+		if index = r.IndexOutlines(); r.Devices.Len() > worthAnIndex {
+			s.outlines.Store(index)
+		}
+	} else if !s.walks.allow(time.Now(), index.Common()) {
+		return false
+	}
+	outline, err := index.Outline(r, member)
 	return err == nil && bytes.Equal(roster.OutlineDigest(outline), digest)
 }
 

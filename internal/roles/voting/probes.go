@@ -207,7 +207,7 @@ func (s *Seat) standingFor(to ids.Device, a asker) *wire.Standing {
 		standing.Councils = council.Page(council.Since(state.Config.GetCouncils(), a.history, a.probe.GetNumber()))
 	}
 	if current && state.Removed(to) {
-		standing.RemovedAt = state.Roster.Devices[to].Since
+		standing.RemovedAt = state.Roster.Devices.Get(to).Since
 	} else if current && state.Usable() && state.Admits(to) {
 		standing.Applied, standing.RoomPages, standing.DiskPages = state.Index, s.Room(), s.DiskRoom()
 		standing.Level, standing.ReadLevel = uint32(state.Roster.Level), uint32(state.Roster.ReadLevel)

@@ -77,6 +77,8 @@ type Seat struct {
 	waking atomic.Bool
 	askers askers
 	walks  walks
+	// outlines is nil unless the roster is large, and a probe has asked after an outline.
+	outlines atomic.Pointer[roster.OutlineIndex]
 	doubt
 	alone alone
 	// askedAt is the replica's index when a subscriber last asked for news.

@@ -54,7 +54,7 @@ func (s *Strand) keepLog(state *replica.State) (keep bool, pinned uint64) {
 		pinned = math.MaxUint64
 	}
 	// A device whose storage has been taken away votes, and may lead, until the others can do without it.
-	return state.Roster == nil || state.Roster.Devices[s.Device.Self].Storage || council.Has(state.Council(), s.Device.Self), pinned
+	return state.Roster == nil || state.Roster.Devices.Get(s.Device.Self).Storage || council.Has(state.Council(), s.Device.Self), pinned
 }
 
 // prepareWithoutCopy runs before the replica is opened. It finishes the deletion of a copy, which a crash may have cut short.

@@ -30,7 +30,7 @@ func (s *Strand) JoinedAgain() (me roster.Device, ok bool) {
 	if r == nil || m.GetJoinedAt() == 0 {
 		return me, false
 	}
-	me = r.Devices[s.Device.Self]
+	me = r.Devices.Get(s.Device.Self)
 	return me, !me.Removed && me.Since > m.GetJoinedAt()
 }
 

@@ -123,6 +123,6 @@ func (f Facts) Seated() bool { return f.Replica.Seat(f.Seat()) != nil }
 // LacksSeat reports whether the roster wants the device to store the strand, and doesn't have its present Raft id,
 // or has one that left the group while the device was asking to keep it.
 func (f Facts) LacksSeat() bool {
-	me := f.Replica.Roster.Devices[f.Self]
+	me := f.Replica.Roster.Devices.Get(f.Self)
 	return me.Storage && (me.Seat == 0 || me.Seat != f.Seat() || f.Replica.Config.HasDeparted(me.Seat))
 }

@@ -21,21 +21,21 @@ func follower() role.Facts {
 	return role.Facts{
 		Self: self, Disk: disk, Voters: voters, Membership: &wire.Membership{JoinedAt: 5, VerifiedDisk: disk},
 		Replica: &replica.State{
-			Config: &wire.Config{Councils: []*wire.Council{voters}}, Roster: &roster.Roster{Devices: map[ids.Device]roster.Device{self: {}}},
+			Config: &wire.Config{Councils: []*wire.Council{voters}}, Roster: &roster.Roster{Devices: roster.DevicesFrom(roster.Device{ID: self})},
 		},
 	}
 }
 
 type change = func(*role.Facts)
 
-func granted(f *role.Facts) { f.Replica.Roster.Devices[self] = roster.Device{Storage: true} }
+func granted(f *role.Facts) { f.Replica.Roster.Devices.Put(roster.Device{ID: self, Storage: true}) }
 func chosen(f *role.Facts)  { f.Membership.Seat, f.Membership.SeatDisk = seat, disk }
 func announced(f *role.Facts) {
-	f.Replica.Roster.Devices[self] = roster.Device{Storage: true, Seat: seat}
+	f.Replica.Roster.Devices.Put(roster.Device{ID: self, Storage: true, Seat: seat})
 }
 func seated(f *role.Facts)    { f.Replica.Config.Seats = []*wire.Seat{{Id: seat}} }
 func voter(f *role.Facts)     { chosen(f); announced(f); seated(f) }
-func demoted(f *role.Facts)   { f.Replica.Roster.Devices[self] = roster.Device{} }
+func demoted(f *role.Facts)   { f.Replica.Roster.Devices.Put(roster.Device{ID: self, }) }
 func empty(f *role.Facts)     { f.Replica = new(replica.State) }
 func invited(f *role.Facts)   { f.Membership.JoinedAt = 0 }
 func noCopy(f *role.Facts)    { f.Membership.NoCopy = true }

@@ -72,7 +72,7 @@ func (a *Arbiter) Warnings() []string {
 		founder := council.Founder(n.GetRecovery())
 		if r != nil && founder != a.Self && a.Now().Sub(time.UnixMilli(n.GetSinceMs())) < warningLife {
 			return []string{fmt.Sprintf("this device follows a recovery by %q that the former storage members have not confirmed. "+
-				"If they come back and reject it, the device stops committing until you have chosen between the two", r.Members[r.Devices[founder].Member].Name)}
+				"If they come back and reject it, the device stops committing until you have chosen between the two", r.Members.Get(r.Devices.Get(founder).Member).Name)}
 		}
 	}
 	return nil

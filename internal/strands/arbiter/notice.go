@@ -217,10 +217,10 @@ func (a *Arbiter) whereNow(h hearing) *wire.Council {
 // A host goes on: it has no user to ask and writes nothing, and the members could not commit its way back without it.
 func (a *Arbiter) halt(n *wire.Notice, h hearing) {
 	r := a.State().Roster
-	if r != nil && r.Devices[a.Self].Host {
+	if r != nil && r.Devices.Get(a.Self).Host {
 		return
 	}
-	mayBeStolen := r == nil || slices.ContainsFunc(council.Devices(n.GetFormer()), func(d ids.Device) bool { return r.Devices[d].Removed })
+	mayBeStolen := r == nil || slices.ContainsFunc(council.Devices(n.GetFormer()), func(d ids.Device) bool { return r.Devices.Get(d).Removed })
 	wasHalted := a.Membership().Halted()
 	_ = a.Remember(func(m *wire.Membership) {
 		if i := noticeFor(m, council.History(n.GetFormer())); i >= 0 {

@@ -79,8 +79,8 @@ func checkDecided(winner, loser *roster.Roster, removed roster.Targets, keepOld 
 			"Bring its storage online, or choose on a device that it knows. If you can't, ask its admins whom they removed, %s, and add --readmit", advice)
 	}
 	var names []string
-	for id := range loser.Devices {
-		if loser.HasRemoved(id) && (winner == nil || winner.Admits(id) && !removed.Has(winner.Devices[id]) && !winner.IsLeaving(winner.Devices[id])) {
+	for d := range loser.Devices.All() {
+		if id := d.ID; d.Removed && (winner == nil || winner.Admits(id) && !removed.Has(winner.Devices.Get(id)) && !winner.IsLeaving(winner.Devices.Get(id))) {
 			names = append(names, cmp.Or(winner, loser).Describe(id))
 		}
 	}

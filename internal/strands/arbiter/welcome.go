@@ -30,7 +30,7 @@ func (a *Arbiter) ServeWouldAdmit(d ids.Device, invitation string, history uint6
 	case s.Roster.Admits(d), slices.ContainsFunc(s.Roster.Invitations, func(v roster.Invitation) bool { return v.ID == invitation }):
 		return new(wire.Reply), nil
 	case s.Roster.HasRemoved(d):
-		return &wire.Reply{Position: s.Roster.Devices[d].Since}, nil
+		return &wire.Reply{Position: s.Roster.Devices.Get(d).Since}, nil
 	}
 	return nil, errUnwelcome
 }

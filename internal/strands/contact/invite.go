@@ -35,7 +35,7 @@ func (c *Contact) Issue(key ed25519.PrivateKey, offer roster.Offer, commit func(
 	l.Caps, l.Expires, l.Member = issued.Caps.String(), issued.Expires, issued.Name
 	if l.Device = issued.Kind == roster.NewDevice; l.Device {
 		if r := c.KnownRoster(); r != nil {
-			l.Member = r.Members[issued.Member].Name
+			l.Member = r.Members.Get(issued.Member).Name
 		}
 	}
 	return l, issued, nil

@@ -132,15 +132,14 @@ func (p *Presence) listDevices(before, now *roster.Roster) (removed []ids.Device
 	if p.devices = nil; now == nil {
 		return nil
 	}
-	p.devices = make([]ids.Device, 0, len(now.Devices))
-	for id, d := range now.Devices {
-		if !d.Removed && id != p.Self {
+	p.devices = make([]ids.Device, 0, now.Devices.Len())
+	for d := range now.Devices.All() {
+		if id := d.ID; !d.Removed && id != p.Self {
 			p.devices = append(p.devices, id)
-		} else if d.Removed && before != nil && !before.Devices[id].Removed {
+		} else if d.Removed && before != nil && !before.Devices.Get(id).Removed {
 			removed = append(removed, id)
 		}
 	}
-	slices.SortFunc(p.devices, ids.Device.Compare)
 	return removed
 }
 
@@ -176,10 +175,10 @@ func (p *Presence) circles() (circle, hinted link.Circle) {
 	m, r := p.view.Membership, p.view.Roster
 	circle.Stores = council.Devices(p.view.Voters)
 	circle.Unproven = slices.DeleteFunc(slices.Clone(p.foundPeers), func(d ids.Device) bool {
-		return council.Has(p.view.Voters, d) || r != nil && r.Devices[d].Member != "" && !r.Devices[d].Removed
+		return council.Has(p.view.Voters, d) || r != nil && r.Devices.Get(d).Member != "" && !r.Devices.Get(d).Removed
 	})
 	if r != nil && !m.GetRemoved() {
-		circle.Peers, circle.Storage = p.devices, r.Devices[p.Self].Storage
+		circle.Peers, circle.Storage = p.devices, r.Devices.Get(p.Self).Storage
 	}
 	for _, d := range slices.Concat(circle.Stores, p.foundPeers) {
 		if at, listed := slices.BinarySearchFunc(circle.Peers, d, ids.Device.Compare); !listed && d != p.Self {

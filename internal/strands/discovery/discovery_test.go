@@ -80,9 +80,10 @@ func start(own ...string) (*discovery.Presence, *network) {
 }
 
 func view(me roster.Device, listed ...string) discovery.View {
+	me.ID = self
 	return discovery.View{
 		Membership: &wire.Membership{Relays: listed}, Voters: council.New(0, 0, voter),
-		Roster: &roster.Roster{Devices: map[ids.Device]roster.Device{self: me, voter: {}}, DiscoveryKeys: [][32]byte{key}},
+		Roster: &roster.Roster{Devices: roster.DevicesFrom(me, roster.Device{ID: voter}), DiscoveryKeys: [][32]byte{key}},
 	}
 }
 
@@ -153,7 +154,8 @@ func TestALookUpAtAHintFindsNewVotersAtTheirRelays(t *testing.T) {
 func TestARemovedDeviceLeavesTheCircleAndIsReportedOnce(t *testing.T) {
 	p, n := start()
 	before, after := view(roster.Device{}), view(roster.Device{})
-	before.Roster.Devices[other], after.Roster.Devices[other] = roster.Device{}, roster.Device{Removed: true}
+	before.Roster.Devices.Put(roster.Device{ID: other})
+	after.Roster.Devices.Put(roster.Device{ID: other, Removed: true})
 	p.Update(before)
 	want(t, "removed", p.Update(after), other)
 	want(t, "removed again", p.Update(after))
@@ -163,7 +165,7 @@ func TestARemovedDeviceLeavesTheCircleAndIsReportedOnce(t *testing.T) {
 func TestAPresenceThatWasFoldedTellsTheNetworkOnlyOfChanges(t *testing.T) {
 	p, n := start()
 	v := view(roster.Device{Storage: true}, address("a:1", 1))
-	v.Roster.Devices[other] = roster.Device{}
+	v.Roster.Devices.Put(roster.Device{ID: other})
 	p.Update(v)
 	p = p.Fold().Resume(p.Options, v.Roster)
 	clear(n.circles)

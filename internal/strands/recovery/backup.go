@@ -186,7 +186,7 @@ func (b *Backup) hear(reports map[ids.Device]report) {
 // untold describes the devices that have refused to tell.
 func (b *Backup) untold(r *roster.Roster) (names []string) {
 	for _, d := range slices.SortedFunc(maps.Keys(b.reports), ids.Device.Compare) {
-		if b.reports[d].refusal != nil && !b.dismisses(r.Devices[d]) {
+		if b.reports[d].refusal != nil && !b.dismisses(r.Devices.Get(d)) {
 			names = append(names, r.Describe(d))
 		}
 	}
@@ -205,7 +205,7 @@ func (s Survivor) latecomers() []ids.Device {
 	for witness, report := range s.Backup.reports {
 		for _, id := range report.Keepers[:min(len(report.Keepers), maxKeepers)] {
 			d, err := ids.ParseDevice(id)
-			if _, isKnown := r.Devices[d]; err == nil && !isKnown && d != s.Self && !s.Backup.dismisses(r.Devices[witness]) {
+			if _, isKnown := r.Devices.Find(d); err == nil && !isKnown && d != s.Self && !s.Backup.dismisses(r.Devices.Get(witness)) {
 				found[d] = true
 			}
 		}
@@ -249,7 +249,7 @@ func (s Survivor) witnessAgainst(r *roster.Roster, d ids.Device) (witness ids.De
 	}
 	for _, witness := range slices.SortedFunc(maps.Keys(s.Backup.reports), ids.Device.Compare) {
 		said := s.Backup.reports[witness]
-		if (said.Took(r.Devices[d]) || d == s.Self && errors.Is(said.refusal, failure.Removed)) && !s.Backup.dismisses(r.Devices[witness]) {
+		if (said.Took(r.Devices.Get(d)) || d == s.Self && errors.Is(said.refusal, failure.Removed)) && !s.Backup.dismisses(r.Devices.Get(witness)) {
 			return witness, true
 		}
 	}
@@ -272,7 +272,7 @@ func (s Survivor) renewal(r *roster.Roster) (n roster.Renewal, removed []string,
 		}
 	}
 	for witness, report := range b.reports {
-		if witness == s.Self || !b.dismisses(r.Devices[witness]) && s.isTrusted(progress{device: witness}) {
+		if witness == s.Self || !b.dismisses(r.Devices.Get(witness)) && s.isTrusted(progress{device: witness}) {
 			for _, member := range report.Members {
 				n.Remove = append(n.Remove, roster.Target{Member: member})
 			}

@@ -61,7 +61,7 @@ func (s Survivor) lookAgain(ctx context.Context, draft *replica.Draft, surveyed 
 		case a.silent && !heard[a.device] && !votes:
 			result.Missed = append(result.Missed, r.Describe(a.device))
 		case a.index == 0 || heard[a.device] && slices.Contains(s.Lost, a.device):
-		case s.lacks(a) || !heard[a.device] && (votes || r.Devices[a.device].Storage): // storage may hold more than it has applied
+		case s.lacks(a) || !heard[a.device] && (votes || r.Devices.Get(a.device).Storage): // storage may hold more than it has applied
 			news = append(news, a)
 		}
 	}

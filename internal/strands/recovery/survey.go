@@ -72,7 +72,7 @@ func (p progress) onWordOf(r *roster.Roster) string {
 	if !p.unproven {
 		return ""
 	}
-	return r.Members[r.Devices[p.device].Member].Name
+	return r.Members.Get(r.Devices.Get(p.device).Member).Name
 }
 
 // progressOf answers a survey by a device on the given history.
@@ -250,7 +250,7 @@ func (s Survivor) name(answers []progress) (names, flags string) {
 func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
 	if slices.Contains(s.givenUp, d) {
 		return progress{device: d, silent: true}
-	} else if s.Backup != nil && s.Backup.dismisses(s.state().Roster.Devices[d]) {
+	} else if s.Backup != nil && s.Backup.dismisses(s.state().Roster.Devices.Get(d)) {
 		return progress{device: d}
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
@@ -354,11 +354,11 @@ func (s Survivor) stayedWithMore(answers []progress) []progress {
 // Its copy stays if the recovery fails, so the next one must name it too.
 func (s Survivor) noteDonor(donor ids.Device) error {
 	r := s.state().Roster
-	d := r.Devices[donor]
-	if d.Storage || slices.Contains(s.voters(), donor) || d.Member == r.Devices[s.Self].Member {
+	d := r.Devices.Get(donor)
+	if d.Storage || slices.Contains(s.voters(), donor) || d.Member == r.Devices.Get(s.Self).Member {
 		return nil
 	}
-	return s.Remember(func(m *wire.Membership) { m.Unvouched = cmp.Or(r.Members[d.Member].Name, m.GetUnvouched()) })
+	return s.Remember(func(m *wire.Membership) { m.Unvouched = cmp.Or(r.Members.Get(d.Member).Name, m.GetUnvouched()) })
 }
 
 // lacks reports whether a device on this history has applied more than the replica can show.

@@ -22,8 +22,8 @@ func (s Survivor) isTrusted(p progress) bool {
 	if !r.Admits(p.device) {
 		return false
 	}
-	d := r.Devices[p.device]
-	return d.Storage || r.MayRecover(p.device) || d.Member == r.Devices[s.Self].Member
+	d := r.Devices.Get(p.device)
+	return d.Storage || r.MayRecover(p.device) || d.Member == r.Devices.Get(s.Self).Member
 }
 
 // furthestTrusted returns those of a survey's furthest answers that may be adopted. If there are none, it fails, and names

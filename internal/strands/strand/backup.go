@@ -23,7 +23,7 @@ func (s *Strand) ReadForBackup(ctx context.Context, level Level) (*localtxn.Read
 	if err != nil {
 		return nil, err
 	}
-	if self, members := s.local.Device.Self, r.Snapshot.Roster; !members.Admits(self) || !members.MayRecover(self) && !members.Devices[self].Storage {
+	if self, members := s.local.Device.Self, r.Snapshot.Roster; !members.Admits(self) || !members.MayRecover(self) && !members.Devices.Get(self).Storage {
 		r.Release()
 		return nil, failure.New(failure.Forbidden, "a backup holds the strand's secrets, so only an admin's device or a storage device makes one. Any member can make an export")
 	}
@@ -38,7 +38,7 @@ func (s *Strand) WriteBackup(ctx context.Context, r *localtxn.Reading, to io.Wri
 // brief tells a recovery what the device knows beside the backup.
 func (h *histories) brief(b *recovery.Backup) {
 	if b.Known = h.KnownState().Roster; b.Known != nil {
-		b.Member = b.Known.Devices[h.Device.Self].Member
+		b.Member = b.Known.Devices.Get(h.Device.Self).Member
 	}
 	if b.Member == "" && h.Joined() {
 		b.Member = h.Membership().GetMember()

@@ -58,7 +58,7 @@ func (c *circle) update() {
 	state, voters := c.Replica.State(), c.Courier.Voters()
 	r := state.Roster
 	if r != nil && !state.Diverged && council.Compare(state.Council(), voters) >= 0 {
-		me, holders := r.Devices[c.Device.Self], c.copyHolders(state, voters)
+		me, holders := r.Devices.Get(c.Device.Self), c.copyHolders(state, voters)
 		c.RememberIfRoom(func(m *wire.Membership) { // a strand must open on a full disk, and the replica will say it again
 			noteRelays(m, state, council.Has(voters, c.Device.Self))
 			m.CopyHolders = holders
@@ -87,7 +87,7 @@ func (c *circle) update() {
 	if r != nil && r.Pool != nil && c.onPool != nil && !c.Removed() {
 		c.onPool(c.ID, r.Pool)
 	}
-	c.Device.Witness.Times(c.ID, r != nil && r.Devices[c.Device.Self].Storage && len(r.Invitations) > 0)
+	c.Device.Witness.Times(c.ID, r != nil && r.Devices.Get(c.Device.Self).Storage && len(r.Invitations) > 0)
 	for _, d := range c.presence.Update(discovery.View{Membership: c.Membership(), Voters: voters, Roster: c.KnownState().Roster, Councils: state.Config.GetCouncils()}) {
 		c.Device.Donor.Drop(c.ID, d)
 	}

@@ -151,7 +151,7 @@ func (h *histories) enter(m arbiter.Move, state *replica.State) error {
 		if installed.Seat(to.GetRecoverySeat()) != nil {
 			to.TakeSeat(to.GetRecoverySeat(), to.GetRecoveryDisk())
 			to.VerifiedDisk, to.NoCopy = to.GetRecoveryDisk(), false
-			if me := installed.Roster.Devices[h.Device.Self]; me.Since == m.To.GetOrigin() { // the recovery has admitted it
+			if me := installed.Roster.Devices.Get(h.Device.Self); me.Since == m.To.GetOrigin() { // the recovery has admitted it
 				to.JoinedAt, to.Member, to.JoinedElsewhere, to.Link, to.Replacing = me.Since, me.Member, false, "", ""
 			}
 		}

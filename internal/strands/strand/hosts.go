@@ -58,7 +58,7 @@ func (c *circle) dismissed() bool {
 	case !c.Removed():
 		return false
 	case state.Roster != nil:
-		return state.Roster.Devices[c.Device.Self].Host
+		return state.Roster.Devices.Get(c.Device.Self).Host
 	default: // its copy never came. If a ticket brought it back, the host can't even tell whose it was.
 		return c.Device.Quota.HasCreator(c.ID) || c.Device.Quota != nil && c.Membership().GetRestoredMs() != 0 && state.Index == 0 && !c.KeepsNoCopy()
 	}
@@ -67,13 +67,13 @@ func (c *circle) dismissed() bool {
 // Hosted reports whether the roster has this device as a host, of a strand that is no pool.
 func (s *Strand) Hosted() bool {
 	r, err := s.Roster()
-	return err == nil && r.Devices[s.local.Device.Self].Host && r.Pool == nil
+	return err == nil && r.Devices.Get(s.local.Device.Self).Host && r.Pool == nil
 }
 
 // HasLoneHost reports whether just one voter is a host, so that no other host looks after it.
 func (s *Strand) HasLoneHost() bool {
 	r, err := s.Roster()
-	return err == nil && len(slices.DeleteFunc(s.Voters(), func(d ids.Device) bool { return !r.Devices[d].Host })) == 1
+	return err == nil && len(slices.DeleteFunc(s.Voters(), func(d ids.Device) bool { return !r.Devices.Get(d).Host })) == 1
 }
 
 // Dismissed reports whether this device was a host of the strand, and has been removed.

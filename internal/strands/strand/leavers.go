@@ -15,7 +15,7 @@ import (
 func (s *steward) mayFinishRemovals(state *replica.State) bool {
 	r := state.Roster
 	return len(r.Leaving()) > 0 && r.Shut() == nil && s.seat.Occupied() &&
-		!slices.ContainsFunc(council.Devices(state.Council()), func(d ids.Device) bool { return r.IsLeaving(r.Devices[d]) })
+		!slices.ContainsFunc(council.Devices(state.Council()), func(d ids.Device) bool { return r.IsLeaving(r.Devices.Get(d)) })
 }
 
 func (s *steward) finishRemovals(ctx context.Context) error {

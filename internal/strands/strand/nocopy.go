@@ -90,14 +90,14 @@ func (s *steward) owesCopyReport() bool {
 		return *reported != s.KeepsNoCopy() || s.showsLateDrop()
 	}
 	r := s.KnownState().Roster
-	return r != nil && r.Devices[s.Device.Self].NoCopy != s.KeepsNoCopy()
+	return r != nil && r.Devices.Get(s.Device.Self).NoCopy != s.KeepsNoCopy()
 }
 
 // showsLateDrop reports whether a drop that was given up has committed after the report that the copy stays.
 func (s *steward) showsLateDrop() bool {
 	state, keptAt := s.Replica.State(), s.copyReport.keptAt.Load()
 	showsReport := keptAt != 0 && state.Usable() && state.History() == s.History() && state.Index >= keptAt
-	return showsReport && !s.KeepsNoCopy() && state.Roster.Devices[s.Device.Self].NoCopy
+	return showsReport && !s.KeepsNoCopy() && state.Roster.Devices.Get(s.Device.Self).NoCopy
 }
 
 func (s *steward) reportCopy(ctx context.Context) error {
@@ -130,7 +130,7 @@ func (s *steward) copyOp(noCopy bool) []byte {
 	}
 	var drops int64
 	if r := s.KnownState().Roster; r != nil {
-		drops = r.Devices[s.Device.Self].Drops
+		drops = r.Devices.Get(s.Device.Self).Drops
 	}
 	return roster.KeepCopy(drops)
 }

@@ -173,9 +173,9 @@ func (r *Router) SendTicket(to ids.Device) {
 		return
 	}
 	isVoter := r.seat.Occupied() || r.seat.InDoubt()
-	if isVoter || state.Usable() && !r.Removed() && !state.Roster.Devices[to].Storage {
+	if isVoter || state.Usable() && !r.Removed() && !state.Roster.Devices.Get(to).Storage {
 		r.source.Unsubscribe(to)
-		d := state.Roster.Devices[to]
+		d := state.Roster.Devices.Get(to)
 		r.Send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Ticket{Ticket: &wire.Ticket{
 			Name: state.Roster.NameOn(to), Relays: state.Roster.Relays, Councils: council.ForTicket(r.ID, state.Config.GetCouncils(), to, d.Endorsement),
 			Consent: d.Consent, Endorsement: d.Endorsement, JoinedAt: d.Since,

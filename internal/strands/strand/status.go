@@ -59,7 +59,7 @@ func (s *Strand) Status() Status {
 		status.Storage = slices.DeleteFunc(status.Storage, func(d ids.Device) bool { return d == s.local.Device.Self })
 	}
 	self, known := s.local.Device.Self, s.local.KnownState().Roster
-	stores := s.local.IsStorage(self) || known != nil && known.Devices[self].Storage
+	stores := s.local.IsStorage(self) || known != nil && known.Devices.Get(self).Storage
 	status.Abstains = stores && !status.Removed && !s.canVote()
 	status.DiskRefuses = s.diskHangs() || s.local.Replica.DiskFull()
 	return status

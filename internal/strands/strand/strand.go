@@ -227,7 +227,7 @@ func (s *Strand) Name() string { return s.local.Membership().GetName() }
 // Member returns the member for whom this device acts, once it has joined.
 func (s *Strand) Member() string {
 	if r := s.local.KnownState().Roster; r != nil {
-		return r.Devices[s.local.Device.Self].Member
+		return r.Devices.Get(s.local.Device.Self).Member
 	}
 	return s.local.Membership().GetMember()
 }

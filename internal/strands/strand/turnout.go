@@ -39,7 +39,7 @@ func (s *Strand) lacksUnseated() bool {
 		return false
 	}
 	return slices.ContainsFunc(council.Devices(chain[len(chain)-2]), func(d ids.Device) bool {
-		return state.Roster.Devices[d].Storage && !council.Has(state.Council(), d)
+		return state.Roster.Devices.Get(d).Storage && !council.Has(state.Council(), d)
 	})
 }
 

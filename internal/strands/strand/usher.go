@@ -42,7 +42,7 @@ func (u *usher) call(d ids.Device) {
 		if !task.Sleep(u.Context(), pause) || u.Device.Awake(u.Context()) != nil {
 			return
 		}
-		if r := u.Replica.State().Roster; r == nil || !awaitsSeat(r.Devices[d]) || !u.seat.Occupied() {
+		if r := u.Replica.State().Roster; r == nil || !awaitsSeat(r.Devices.Get(d)) || !u.seat.Occupied() {
 			return
 		}
 		u.Send(d, link.Steady, &wire.Envelope{Body: &wire.Envelope_Summons{Summons: &wire.Summons{ToSeat: true}}})

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/pool"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -48,8 +47,8 @@ func (s *Strand) asGuest(matters func(roster.Device) bool) pool.Guest {
 		return pool.Guest{}
 	}
 	g, voters := pool.Guest{ID: s.ID(), Pool: id, Bytes: s.FileBytes()}, s.Voters()
-	for id, d := range r.Devices {
-		switch {
+	for d := range r.Devices.All() {
+		switch id := d.ID; {
 		case !r.IsPools(id) && matters(d):
 			g.Barred = append(g.Barred, id)
 		case !r.IsPools(id) || d.Removed:
@@ -61,6 +60,5 @@ func (s *Strand) asGuest(matters func(roster.Device) bool) pool.Guest {
 			g.Joining = append(g.Joining, id)
 		}
 	}
-	slices.SortFunc(g.Joining, ids.Device.Compare) // a move waits for the first
 	return g
 }

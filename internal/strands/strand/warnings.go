@@ -42,14 +42,14 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 	if cause := s.seat.Failure(); cause != nil {
 		warn(true, "this device has stopped voting after an error, and keeps trying to start again: %v", cause)
 	}
-	warn(state.Roster != nil && state.Roster.Devices[s.local.Device.Self].Storage && !state.Seat(s.local.Facts().Seat()).GetVoting() && !s.seat.AwaitsOperator() && !unwitnessed,
+	warn(state.Roster != nil && state.Roster.Devices.Get(s.local.Device.Self).Storage && !state.Seat(s.local.Facts().Seat()).GetVoting() && !s.seat.AwaitsOperator() && !unwitnessed,
 		"this device stores the strand but doesn't vote yet; keep the other storage devices running until it does")
-	warn(m.GetNoCopy() && s.local.KnownState().Roster != nil && s.local.KnownState().Roster.Devices[s.local.Device.Self].Storage,
+	warn(m.GetNoCopy() && s.local.KnownState().Roster != nil && s.local.KnownState().Roster.Devices.Get(s.local.Device.Self).Storage,
 		"this device is meant to store the strand, but keeps no copy. Fetch one with `strandline copy`")
 	salvaged := time.UnixMilli(m.GetSalvagedMs()).UTC()
 	warn(s.local.Device.Now().Sub(salvaged) < SalvageNotice, "this device's records were found damaged on %s. Writes that were queued "+
 		"then, and are not in the outbox now, may never have been sent", salvaged.Format(time.DateOnly))
-	restored, isHost := time.UnixMilli(m.GetRestoredMs()).UTC(), state.Roster != nil && state.Roster.Devices[s.local.Device.Self].Host
+	restored, isHost := time.UnixMilli(m.GetRestoredMs()).UTC(), state.Roster != nil && state.Roster.Devices.Get(s.local.Device.Self).Host
 	warn(!isHost && s.local.Device.Now().Sub(restored) < SalvageNotice && s.local.Device.Now().Sub(salvaged) >= SalvageNotice,
 		"this device's folder was found restored, copied or emptied on %s. If that took it back in time, writes that were queued "+
 			"in between, and are not in the outbox now, may never have been sent", restored.Format(time.DateOnly))

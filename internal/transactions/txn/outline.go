@@ -48,7 +48,7 @@ func (c *RemoteClient) RenewOutline(ctx context.Context) error {
 		if m.Outline, m.OutlineHistory, m.Link = encoded, history, ""; slices.Equal(m.GetRelays(), relays) { // or the leader has named a later list meanwhile
 			m.SetRelays(r.Relays)
 		}
-		if me := r.Devices[c.Device.Self]; history == council.History(m.GetCouncil()) {
+		if me := r.Devices.Get(c.Device.Self); history == council.History(m.GetCouncil()) {
 			m.SettleJoining(me.Since, me.Member)
 		}
 	})

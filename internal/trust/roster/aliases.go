@@ -19,14 +19,11 @@ const maxAlias = 512
 var aliasesTable = table{`SELECT id, alias FROM strand_private_aliases`, (*Roster).addAlias}
 
 func (r *Roster) addAlias(w *row) {
-	id := w.device()
-	d := r.Devices[id]
-	d.Alias = next[string](w)
-	r.Devices[id] = d
+	r.Devices.update(w.device(), func(d *Device) { d.Alias = next[string](w) })
 }
 
 // NameOn returns what a device calls the strand.
-func (r *Roster) NameOn(d ids.Device) string { return cmp.Or(r.Devices[d].Alias, r.Name) }
+func (r *Roster) NameOn(d ids.Device) string { return cmp.Or(r.Devices.Get(d).Alias, r.Name) }
 
 // SetAlias records what the acting device calls the strand.
 func SetAlias(name string) []byte {
@@ -48,7 +45,7 @@ func (c *change) setAlias(name string) error {
 
 // dropAlias forgets what a device that is admitted again called the strand before. It may have another name by now.
 func (c *change) dropAlias() error {
-	if c.Devices[c.Actor].Alias == "" {
+	if c.Devices.Get(c.Actor).Alias == "" {
 		return nil
 	}
 	return c.setAlias("")
@@ -57,7 +54,7 @@ func (c *change) dropAlias() error {
 // formerName is for a member that redeems a link. It is empty if the device may only be finishing its first join.
 func (c *change) formerName(m *rosterpb.Redeem) (string, error) {
 	_, admitted, err := c.fate(invite.IDOf(m.GetKey()))
-	if !m.GetWantsName() || admitted == c.Actor.String() && c.Devices[c.Actor].Alias == "" {
+	if !m.GetWantsName() || admitted == c.Actor.String() && c.Devices.Get(c.Actor).Alias == "" {
 		return "", err
 	}
 	return c.NameOn(c.Actor), err

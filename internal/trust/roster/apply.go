@@ -76,10 +76,7 @@ func (r *Roster) Apply(s programs.System, ctx Context, op []byte) (o Outcome, er
 	if err != nil {
 		return o, err
 	}
-	c := &change{Context: ctx, Roster: r.withSamePeople(), db: s}
-	if m.GetInvite() == nil && m.GetRedeem() == nil { // those two are most Ops of a large strand, and scribble on nobody
-		c.ownPeople()
-	}
+	c := &change{Context: ctx, Roster: r.clone(), db: s}
 	if o.Result, err = c.apply(m); err != nil {
 		return o, err
 	}
@@ -106,7 +103,7 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 	}
 	if c.member, c.holds, err = c.Authority(c.Actor); err != nil {
 		return nil, err
-	} else if c.IsLeaving(c.Devices[c.Actor]) {
+	} else if c.IsLeaving(c.Devices.Get(c.Actor)) {
 		return nil, failure.New(failure.Forbidden, "this device is being removed from the strand")
 	}
 	switch op := m.Change.(type) {

@@ -59,8 +59,8 @@ func (c *change) keepChangelog(keep time.Duration) error {
 
 // SeesChangesAfter returns the position from which a device may be shown the changelog. Storage holds all of it anyway.
 func (r *Roster) SeesChangesAfter(id ids.Device) uint64 {
-	device := r.Devices[id]
-	if device.Storage || r.Members[device.Member].Caps.Has(caps.Admin) {
+	device := r.Devices.Get(id)
+	if device.Storage || r.Members.Get(device.Member).Caps.Has(caps.Admin) {
 		return 0
 	}
 	return r.joining(device)
@@ -87,7 +87,7 @@ func (c *change) keepJoining(t Target) {
 	maps.Copy(joinedAt, c.joinedAt)
 	if t.Device.IsZero() {
 		delete(joinedAt, t.Member)
-	} else if d := c.Devices[t.Device]; c.joining(d) == d.Since {
+	} else if d := c.Devices.Get(t.Device); c.joining(d) == d.Since {
 		joinedAt[d.Member] = d.Since
 	}
 	c.joinedAt = joinedAt
@@ -96,12 +96,12 @@ func (c *change) keepJoining(t Target) {
 // keepDeviceless notes that the members who have no device as a changelog begins joined before it.
 func (c *change) keepDeviceless() {
 	joinedAt := map[string]uint64{}
-	for id, m := range c.Members {
+	for m := range c.Members.All() {
 		if !m.Removed {
-			joinedAt[id] = c.Position - 1
+			joinedAt[m.ID] = c.Position - 1
 		}
 	}
-	for _, d := range c.Devices {
+	for d := range c.Devices.All() {
 		if !d.Removed {
 			delete(joinedAt, d.Member)
 		}

@@ -60,7 +60,7 @@ func (r *Roster) RemovableByChoice(names []string) (Targets, error) {
 		return nil, failure.New(failure.UpgradeRequired, "that history's storage can't remove them with a choice until it is upgraded")
 	case hasStorage && !slices.ContainsFunc(staying, func(d Device) bool { return d.Storage && d.Seat != 0 }):
 		return nil, failure.New(failure.Invalid, "that history can't go on without them, since no other device has storage there")
-	case !slices.ContainsFunc(staying, func(d Device) bool { return r.Members[d.Member].Caps.Has(caps.Admin) }):
+	case !slices.ContainsFunc(staying, func(d Device) bool { return r.Members.Get(d.Member).Caps.Has(caps.Admin) }):
 		return nil, errNoAdmin
 	}
 	return targets, nil

@@ -26,7 +26,7 @@ func newWorldWithThief(t *testing.T) (w *world, thief string) {
 	w.join("thief", "admin,storage")
 	w.ok(w.do("thief", TakeSeat(2, nil)))
 	w.seated[device("root")], w.seated[device("thief")] = true, true
-	return w, w.roster().Devices[device("thief")].Member
+	return w, w.roster().Devices.Get(device("thief")).Member
 }
 
 // chooseWithout freezes the history, and has root choose it.
@@ -58,8 +58,8 @@ func TestAChoiceRemovesAMemberWhoseDeviceItAlsoNames(t *testing.T) {
 				w.ok(w.do("root", Remove(leaving[0])))
 			}
 		}
-		if r := w.roster(); !r.Members[thief].Removed || r.ShutTo(nil) != nil {
-			t.Errorf("after removing %v, the member is %+v, and writes get %v", names, r.Members[thief], r.ShutTo(nil))
+		if r := w.roster(); !r.Members.Get(thief).Removed || r.ShutTo(nil) != nil {
+			t.Errorf("after removing %v, the member is %+v, and writes get %v", names, r.Members.Get(thief), r.ShutTo(nil))
 		}
 	}
 }

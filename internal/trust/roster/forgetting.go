@@ -124,7 +124,7 @@ func (c *change) keepForgettingKeys(on bool) error {
 
 // NoteForgettings records those that the leader makes: for a standing order, or as the strand's level rises.
 func (r *Roster) NoteForgettings(s programs.System, f Forgettings) (Outcome, error) {
-	next := r.withSamePeople()
+	next := r.clone()
 	next.Forgettings = f
 	return Outcome{Roster: next}, next.saveSettings(s)
 }

@@ -140,9 +140,9 @@ func (r *Roster) mayIssue(v Invitation) error {
 		return need(holds, caps.Admin, "adding a device for another member")
 	case v.Kind == NewDevice:
 		err = need(holds, caps.Devices, "adding a device")
-	case v.Role != "" && v.Role != DefaultRole && v.Role != r.Members[member].Role: // which may later gain more
+	case v.Role != "" && v.Role != DefaultRole && v.Role != r.Members.Get(member).Role: // which may later gain more
 		return need(holds, caps.Admin, "inviting to a role that is neither one's own nor the default")
-	case v.Role == "" && r.Members[member].Role != "" && holds.Has(caps.Invite) && !caps.Of(caps.Read, caps.Storage, caps.Devices).Covers(v.Caps):
+	case v.Role == "" && r.Members.Get(member).Role != "" && holds.Has(caps.Invite) && !caps.Of(caps.Read, caps.Storage, caps.Devices).Covers(v.Caps):
 		// The newcomer would keep what the issuer's role later loses.
 		return need(holds, caps.Admin, "inviting with no role, to do more than read,")
 	default:
@@ -223,8 +223,8 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 	}
 	if v.Kind == PoolHost {
 		err = c.admitForPool(v)
-	} else if _, returning := c.Devices[c.Actor]; returning { // a pool may once have dismissed it
-		err = c.release(Target{Member: c.Devices[c.Actor].Member, Device: c.Actor})
+	} else if _, returning := c.Devices.Find(c.Actor); returning { // a pool may once have dismissed it
+		err = c.release(Target{Member: c.Devices.Get(c.Actor).Member, Device: c.Actor})
 	}
 	if err != nil {
 		return "", err
@@ -249,7 +249,7 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 		return "", err
 	}
 	// A voter's replacement votes too, or the strand would be left one short.
-	storage := v.Caps.Has(caps.Storage) || v.Kind == Recovery && c.Devices[v.IssuerDevice].Storage
+	storage := v.Caps.Has(caps.Storage) || v.Kind == Recovery && c.Devices.Get(v.IssuerDevice).Storage
 	if v.Kind == Recovery && v.IssuerDevice == c.defaultStorage {
 		c.defaultStorage = c.Actor
 		if err := c.saveSettings(c.db); err != nil {
@@ -273,7 +273,7 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 var errExpired = failure.New(failure.InviteExpired, "the invitation has expired: ask for a new one")
 
 func (c *change) mayRedeem(v Invitation) error {
-	known, returning := c.Devices[c.Actor]
+	known, returning := c.Devices.Find(c.Actor)
 	switch {
 	case c.expired(v), c.endedByMost(v):
 		return errExpired

@@ -28,7 +28,7 @@ func (r *Roster) LeastKeyLifetime() (_ time.Duration, isDefault bool) {
 
 // Founded returns when the strand was made, or zero if the row of the device that made it has been replaced.
 func (r *Roster) Founded() (at time.Time) {
-	for _, d := range r.Devices {
+	for d := range r.Devices.All() {
 		if d.AddedBy == "" && d.LogFrom == 0 && (at.IsZero() || d.Joined.Before(at)) {
 			at = d.Joined
 		}

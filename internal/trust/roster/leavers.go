@@ -60,7 +60,7 @@ func (r *Roster) StorageAfter(actor ids.Device, op []byte) Handover {
 	var targets Targets
 	for _, who := range r.storageTargets(m) {
 		// A grant to a whole member leaves its devices' storage alone.
-		if t, err := r.Find(cmp.Or(who, r.Devices[actor].Member)); err == nil && (m.GetGrant() == nil || !t.Device.IsZero()) {
+		if t, err := r.Find(cmp.Or(who, r.Devices.Get(actor).Member)); err == nil && (m.GetGrant() == nil || !t.Device.IsZero()) {
 			targets = append(targets, t)
 		}
 	}
@@ -101,7 +101,7 @@ func (r *Roster) confirmHandover(m *rosterpb.Op, after *Roster) error {
 	if r.Changelog.Keep == 0 || len(r.storageTargets(m)) == 0 {
 		return nil
 	}
-	switch done := r.divideStorage(func(d Device) bool { return !after.Devices[d.ID].Storage }); {
+	switch done := r.divideStorage(func(d Device) bool { return !after.Devices.Get(d.ID).Storage }); {
 	case len(done.Leaving) == 0 || bytes.Equal(m.GetStorageChecked(), done.digest()):
 		return nil
 	case len(m.GetStorageChecked()) > 0:

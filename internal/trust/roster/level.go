@@ -33,7 +33,7 @@ func IsTakeSeat(op []byte) bool {
 // MayGetPages is [Roster.Readable] for another device. One that is sent nothing keeps a copy that it can still read.
 // Storage gets the pages whatever its level, since the strand needs its vote. It applies them, and shows them to nobody.
 func (r *Roster) MayGetPages(d ids.Device, levelOf func(ids.Device) level.Level) error {
-	if r == nil || r.ReadLevel == level.None || r.Devices[d].Storage {
+	if r == nil || r.ReadLevel == level.None || r.Devices.Get(d).Storage {
 		return nil
 	}
 	return r.Readable(levelOf(d))

@@ -14,7 +14,7 @@ func TestANameIsNobodysID(t *testing.T) {
 	w := newWorld(t)
 	w.join("bob", "write")
 	l, later := w.link("root", member("write")), w.link("root", member("write"))
-	for _, id := range []string{w.roster().Devices[device("bob")].Member, device("bob").String(), device("yet to join").String()} {
+	for _, id := range []string{w.roster().Devices.Get(device("bob")).Member, device("bob").String(), device("yet to join").String()} {
 		w.is(w.do("eve", Redeem(l, key("eve"), id)), failure.Invalid)
 	}
 	w.ok(w.do("eve", Redeem(l, key("eve"), memberID(later.PublicKey()))))
@@ -33,7 +33,7 @@ func TestARecoveryKeyWorksAtTheLimitOfDevices(t *testing.T) {
 func TestAMemberCannotUseUpTheAdminsDevices(t *testing.T) {
 	w := newWorld(t)
 	w.join("eve", "read,devices")
-	eve := w.roster().Devices[device("eve")].Member
+	eve := w.roster().Devices.Get(device("eve")).Member
 	w.ok(w.writer.System(func(s programs.System) error {
 		for i := range maxDevices - 2 {
 			id := device(fmt.Sprint("gone", i)).String()

@@ -25,9 +25,9 @@ func TestNoNameCanPassForAnother(t *testing.T) {
 }
 
 func TestNamesThatAlreadyLookAlikeFindNobody(t *testing.T) {
-	r := Roster{Members: map[string]Member{}}
+	var r Roster
 	for id, name := range map[string]string{"1": "Jos\u00e9", "2": "Jose\u0301", "3": "Ben", "4": "Ben\u2800", "5": "Zo\u00eb", "6": "Amie"} {
-		r.Members[id] = Member{ID: id, Name: name}
+		r.Members.Put(Member{ID: id, Name: name})
 	}
 	for who, want := range map[string]string{"Jos\u00e9": "invalid", "ben": "invalid", "2": "2", "Zoe\u0308": "5", "Arnie": "not_found"} {
 		found, err := r.Find(who)

@@ -50,7 +50,7 @@ func (c *change) noNameIs(name string, alike func(other string) bool) error {
 		return nil
 	}
 	// Find takes a whole id for its owner, so whoever meant the member of this name would hit another.
-	if _, notDevice := ids.ParseDevice(name); notDevice == nil || c.Members[name].ID != "" {
+	if _, notDevice := ids.ParseDevice(name); notDevice == nil || c.Members.Get(name).ID != "" {
 		return failure.New(failure.Invalid, "%q is the id of a member or a device: choose another name", name)
 	}
 	for _, v := range c.Invitations {
@@ -58,7 +58,7 @@ func (c *change) noNameIs(name string, alike func(other string) bool) error {
 			return failure.New(failure.Invalid, "the name %q is taken by the open invitation %s: revoke that, or choose another", name, v.ID)
 		}
 	}
-	for _, m := range c.Members {
+	for m := range c.Members.All() {
 		switch {
 		case m.Removed || !alike(m.Name):
 		case sameName(m.Name, name):
@@ -102,7 +102,7 @@ func (c *change) admitMember(m Member, by Invitation) error {
 	if err := c.noNameIs(name, alike); err != nil {
 		return err
 	}
-	for _, other := range c.Members {
+	for other := range c.Members.All() {
 		if !other.Removed && other.Name == m.ID { // whoever held the link could tell the id in advance
 			return failure.New(failure.InviteInvalid, "a member has taken for its name the id that the invitation gives: ask for a new one")
 		}
@@ -113,10 +113,10 @@ func (c *change) admitMember(m Member, by Invitation) error {
 // roomForDevice checks the limits on devices. A recovery key only replaces one, and may be the last way to an admin.
 // Removed devices that other members brought in don't count against an admin, or one member could close the strand for ever.
 func (c *change) roomForDevice(v Invitation, member string) error {
-	isAdmin := func(id string) bool { return c.Members[id].Caps.Has(caps.Admin) && !c.Members[id].Removed }
-	count := len(c.Devices)
+	isAdmin := func(id string) bool { return c.Members.Get(id).Caps.Has(caps.Admin) && !c.Members.Get(id).Removed }
+	count := c.Devices.Len()
 	if count >= maxDevices && isAdmin(v.Issuer) {
-		for _, d := range c.Devices {
+		for d := range c.Devices.All() {
 			if d.Removed && !isAdmin(d.AddedBy) {
 				count--
 			}
@@ -147,7 +147,7 @@ func (r *Roster) findActive(who string) (Target, error) {
 }
 
 func (r *Roster) gone(t Target) bool {
-	return r.Members[t.Member].Removed || r.Devices[t.Device].Removed
+	return r.Members.Get(t.Member).Removed || r.Devices.Get(t.Device).Removed
 }
 
 // has reports whether d is, or belongs to, the target.
@@ -191,7 +191,7 @@ func (c *change) grantMember(member, role string, can caps.Set) error {
 	if can.IsZero() {
 		return nil
 	}
-	m := c.Members[member]
+	m := c.Members.Get(member)
 	if wasAdmin := m.Caps.Has(caps.Admin); wasAdmin && !can.Has(caps.Admin) {
 		if err := c.keepsAnAdmin(Target{Member: member}); err != nil {
 			return err
@@ -208,14 +208,14 @@ func (c *change) grantMember(member, role string, can caps.Set) error {
 		return err
 	}
 	m.Caps, m.Role = readable(can), role
-	c.Members[member] = m // a change of a role grants again
+	c.Members.Put(m) // a change of a role grants again
 	return c.write(`UPDATE strand_members SET can = ?2 WHERE id = ?1`, member, readable(can).String())
 }
 
 // keepsAnAdmin checks that, without t, some device can still act as an admin.
 func (r *Roster) keepsAnAdmin(without Target) error {
 	if len(r.Active(func(d Device) bool {
-		return !without.has(d) && !r.IsLeaving(d) && r.Members[d.Member].Caps.Has(caps.Admin)
+		return !without.has(d) && !r.IsLeaving(d) && r.Members.Get(d.Member).Caps.Has(caps.Admin)
 	})) == 0 {
 		return errNoAdmin
 	}
@@ -272,9 +272,9 @@ func (c *change) expel(t Target) error {
 		}
 	}
 	if t.Device.IsZero() {
-		m := c.Members[t.Member]
+		m := c.Members.Get(t.Member)
 		m.Removed = true
-		c.Members[t.Member] = m
+		c.Members.Put(m)
 		if err := c.write(`UPDATE strand_members SET removed_at = ?2 WHERE id = ?1`, t.Member, c.Now.Unix()); err != nil {
 			return err
 		}
@@ -289,7 +289,7 @@ func (c *change) expel(t Target) error {
 // cancelInvitations ends the links and recovery keys that t has made, and those by which a member could come back.
 func (c *change) cancelInvitations(t Target) error {
 	return c.closeWhere(stateCancelled, func(v Invitation) bool {
-		issuer := c.Devices[v.IssuerDevice]
+		issuer := c.Devices.Get(v.IssuerDevice)
 		return issuer.Removed || t.has(issuer) || t.Device.IsZero() && v.Member == t.Member
 	})
 }
@@ -299,7 +299,7 @@ func (c *change) removeDevice(d Device) error {
 		return err
 	}
 	d.Removed = true
-	c.Devices[d.ID] = d
+	c.Devices.Put(d)
 	if err := c.chooseStorage(d.ID); err != nil {
 		return err
 	}
@@ -314,7 +314,7 @@ func (r *Roster) rotateDiscoveryKey() {
 	keys, eras := [][32]byte{{}}, []int64{0}
 	rand.Read(keys[0][:])
 	needed := map[int64]bool{}
-	for _, d := range r.Devices {
+	for d := range r.Devices.All() {
 		needed[d.era] = needed[d.era] || !d.Removed
 	}
 	for i, era := range r.eras {

@@ -16,10 +16,7 @@ const createNames = `CREATE TABLE IF NOT EXISTS strand_private_device_names(id T
 var namesTable = table{`SELECT id, name FROM strand_private_device_names`, (*Roster).addName}
 
 func (r *Roster) addName(w *row) {
-	id := w.device()
-	d := r.Devices[id]
-	d.Name = next[string](w)
-	r.Devices[id] = d
+	r.Devices.update(w.device(), func(d *Device) { d.Name = next[string](w) })
 }
 
 // CheckName reports whether a member or a device could have this name.
@@ -57,7 +54,7 @@ func (c *change) nameDevice(m *rosterpb.NameDevice) error {
 
 // isCalled reports whether who is MEMBER/DEVICE for d. A device's name alone finds nothing, so it can't hide a member's.
 func (r *Roster) isCalled(d Device, who string) bool {
-	return d.Name != "" && sameName(who, r.Members[d.Member].Name+"/"+d.Name)
+	return d.Name != "" && sameName(who, r.Members.Get(d.Member).Name+"/"+d.Name)
 }
 
 // Describe gives a device's short id, with its member's name and its own as far as they are known.
@@ -65,12 +62,12 @@ func (r *Roster) Describe(id ids.Device) string {
 	if r == nil {
 		return id.Short()
 	}
-	switch d, known := r.Devices[id]; {
+	switch d, known := r.Devices.Find(id); {
 	case !known:
 		return id.Short()
 	case d.Name == "":
-		return id.Short() + " (" + r.Members[d.Member].Name + ")"
+		return id.Short() + " (" + r.Members.Get(d.Member).Name + ")"
 	default:
-		return id.Short() + " (" + r.Members[d.Member].Name + "/" + d.Name + ")"
+		return id.Short() + " (" + r.Members.Get(d.Member).Name + "/" + d.Name + ")"
 	}
 }

@@ -15,11 +15,8 @@ const createNoCopy = `CREATE TABLE IF NOT EXISTS strand_private_no_copy(id TEXT 
 var noCopyTable = table{`SELECT id, no_copy FROM strand_private_no_copy`, (*Roster).addNoCopy}
 
 func (r *Roster) addNoCopy(w *row) {
-	id := w.device()
-	d := r.Devices[id]
-	n := next[int64](w)
-	d.NoCopy, d.Drops = n%2 == 1, (n+1)/2
-	r.Devices[id] = d
+	id, n := w.device(), next[int64](w)
+	r.Devices.update(id, func(d *Device) { d.NoCopy, d.Drops = n%2 == 1, (n+1)/2 })
 }
 
 // DropCopy records that the acting device keeps no copy of the strand.
@@ -34,7 +31,7 @@ func KeepCopy(drops int64) []byte {
 
 // keepCopy ignores a report that a later drop has overtaken.
 func (c *change) keepCopy(drops int64) error {
-	if drops < c.Devices[c.Actor].Drops {
+	if drops < c.Devices.Get(c.Actor).Drops {
 		return nil
 	}
 	return c.setNoCopy(false)
@@ -43,7 +40,7 @@ func (c *change) keepCopy(drops int64) error {
 // dropCopy and [change.grantStorage] each refuse what the other has done, so the log lets only the first succeed.
 func (c *change) dropCopy() error {
 	switch {
-	case c.Devices[c.Actor].Storage:
+	case c.Devices.Get(c.Actor).Storage:
 		return failure.New(failure.Invalid, "this device stores the strand, so it needs its copy; have an admin take its storage capability away first")
 	case c.Seated(c.Actor):
 		return failure.New(failure.Overloaded, "this device may still be a voter: try again once the others have taken over")
@@ -52,7 +49,7 @@ func (c *change) dropCopy() error {
 }
 
 func (c *change) setNoCopy(noCopy bool) error {
-	d := c.Devices[c.Actor]
+	d := c.Devices.Get(c.Actor)
 	n := 2 * d.Drops
 	if noCopy {
 		n++

@@ -1,10 +1,10 @@
 package roster
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -45,6 +45,16 @@ type outline struct {
 // to judge a recovery: its own member, the admins (with their removed devices), the storage members and the recovery keys.
 // While those stay the same, so do its bytes.
 func (r *Roster) Outline(reader ids.Device, whole bool) ([]byte, error) {
+	return r.outline(reader, whole, r.Devices.All())
+}
+
+// isInEveryOutline reports whether all members' outlines list a device.
+func (r *Roster) isInEveryOutline(d Device) bool {
+	return !d.Removed && d.Storage || r.Members.Get(d.Member).Caps.Has(caps.Admin)
+}
+
+// outline looks only at some devices, which are in order and include all that it is to list.
+func (r *Roster) outline(reader ids.Device, whole bool, candidates iter.Seq[Device]) ([]byte, error) {
 	o := outline{Name: r.Name, DefaultCaps: r.DefaultCaps, Relays: r.Relays, DiscoveryKeys: r.DiscoveryKeysOf(reader), Closure: r.encodeClosure()}
 	o.Level, o.Pool, o.Pooled = r.Level, r.Pool, r.Pooled
 	o.Restores, o.KeyLifetime = r.Restores, r.keyLifetime
@@ -53,18 +63,21 @@ func (r *Roster) Outline(reader ids.Device, whole bool) ([]byte, error) {
 	if whole {
 		o.DefaultStorage, o.HasStoodIn = r.defaultStorage, r.hasStoodIn
 	}
-	listed, own := map[string]bool{}, r.Devices[reader].Member
-	for _, d := range r.Devices {
-		matters := !d.Removed && (d.Member == own || d.Storage) || r.Members[d.Member].Caps.Has(caps.Admin)
-		if whole || matters || d.ID == reader {
+	var listed []string
+	own := r.Devices.Get(reader).Member
+	for d := range candidates {
+		if whole || d.ID == reader || !d.Removed && d.Member == own || r.isInEveryOutline(d) {
 			if d.Consent, d.Endorsement = nil, nil; d.ID != reader {
 				d.Alias = ""
 			}
-			o.Devices, listed[d.Member] = append(o.Devices, d), true
+			o.Devices, listed = append(o.Devices, d), append(listed, d.Member)
 		}
 	}
-	for id, m := range r.Members {
-		if whole || listed[id] {
+	if slices.Sort(listed); whole {
+		o.Members, listed = slices.Collect(r.Members.All()), nil
+	}
+	for _, id := range slices.Compact(listed) {
+		if m, found := r.Members.Find(id); found {
 			o.Members = append(o.Members, m)
 		}
 	}
@@ -73,8 +86,6 @@ func (r *Roster) Outline(reader ids.Device, whole bool) ([]byte, error) {
 			o.Invitations = append(o.Invitations, invitation)
 		}
 	}
-	slices.SortFunc(o.Devices, func(a, b Device) int { return a.ID.Compare(b.ID) })
-	slices.SortFunc(o.Members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
 	return json.Marshal(o)
 }
 
@@ -99,7 +110,7 @@ func FromOutline(encoded []byte) (*Roster, error) {
 	}
 	r := &Roster{
 		Name: o.Name, Level: o.Level, DefaultCaps: o.DefaultCaps, Relays: o.Relays, Invitations: o.Invitations, DiscoveryKeys: o.DiscoveryKeys,
-		Members: map[string]Member{}, Devices: map[ids.Device]Device{}, Closure: closure, Pool: o.Pool, Pooled: o.Pooled,
+		Devices: DevicesFrom(o.Devices...), Closure: closure, Pool: o.Pool, Pooled: o.Pooled,
 		eras: []int64{1, 0}[:min(len(o.DiscoveryKeys), 2)], // every device is taken to have joined under the older key
 	}
 	r.Restores, r.keyLifetime = o.Restores, o.KeyLifetime
@@ -107,10 +118,7 @@ func FromOutline(encoded []byte) (*Roster, error) {
 	r.otherRoles, r.Migrations, r.Changelog = o.Roles, o.Migrations, o.Changelog
 	r.defaultStorage, r.hasStoodIn = o.DefaultStorage, o.HasStoodIn
 	for _, m := range o.Members {
-		r.Members[m.ID] = m
-	}
-	for _, d := range o.Devices {
-		r.Devices[d.ID] = d
+		r.Members.Put(m)
 	}
 	return r, nil
 }

@@ -39,9 +39,9 @@ func (c *change) joinPool(m *rosterpb.PoolHost) error {
 		return err
 	case c.Pool == nil:
 		return ErrNoPool
-	case !c.Devices[c.Actor].Host && !c.holds.Has(caps.Admin):
+	case !c.Devices.Get(c.Actor).Host && !c.holds.Has(caps.Admin):
 		return failure.New(failure.Forbidden, "this device was not invited as a host: ask a keeper for a link from `strandline pool invite`")
-	case c.Devices[c.Actor].NoCopy:
+	case c.Devices.Get(c.Actor).NoCopy:
 		return failure.New(failure.Invalid, "a host needs a copy of its pool: fetch one first")
 	case !listed && len(c.Pool.Hosts) >= pool.MaxHosts:
 		return failure.New(failure.TooLarge, "a pool may have %d hosts", pool.MaxHosts)
@@ -68,7 +68,7 @@ func (c *change) drain(draining bool) error {
 }
 
 func (c *change) changeOwnRow(edit func(*pool.Host)) error {
-	if c.Pool.Host(c.Actor) == nil || c.Devices[c.Actor].NoCopy {
+	if c.Pool.Host(c.Actor) == nil || c.Devices.Get(c.Actor).NoCopy {
 		return failure.New(failure.Forbidden, "this device is not one of the pool's hosts")
 	}
 	c.Pool = c.Pool.Clone()
@@ -78,12 +78,12 @@ func (c *change) changeOwnRow(edit func(*pool.Host)) error {
 
 // savePool also keeps the pool's own strand on hosts that are well, which so needs no keeper.
 func (c *change) savePool() error {
-	add, drop := c.Pool.OwnVoters(func(d ids.Device) bool { return c.Devices[d].Storage }, c.votes, c.Level)
+	add, drop := c.Pool.OwnVoters(func(d ids.Device) bool { return c.Devices.Get(d).Storage }, c.votes, c.Level)
 	err := c.saveSettings(c.db)
 	for _, id := range add {
-		if d := c.Devices[id]; !d.NoCopy {
-			d.Storage = true
-			c.Devices[id], err = d, cmp.Or(err, c.addStorage(id))
+		if !c.Devices.Get(id).NoCopy {
+			c.Devices.update(id, func(d *Device) { d.Storage = true })
+			err = cmp.Or(err, c.addStorage(id))
 		}
 	}
 	if !drop.IsZero() {
@@ -94,7 +94,7 @@ func (c *change) savePool() error {
 
 // unlist takes hosts out of a pool's table. Their guests are then moved.
 func (c *change) unlist(t Target) error {
-	isMeant := func(h pool.Host) bool { return t.has(c.Devices[h.Device]) }
+	isMeant := func(h pool.Host) bool { return t.has(c.Devices.Get(h.Device)) }
 	if c.Pool == nil || !slices.ContainsFunc(c.Pool.Hosts, isMeant) {
 		return nil
 	}

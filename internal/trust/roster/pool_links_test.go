@@ -10,7 +10,7 @@ func TestAPoolCanInviteAHostAtTheLimitOfInvitations(t *testing.T) {
 	w := newPooledWorld(t)
 	full := *w.roster()
 	full.Invitations = make([]Invitation, maxInvitations)
-	c := &change{Roster: &full, member: full.Devices[device("a")].Member}
+	c := &change{Roster: &full, member: full.Devices.Get(device("a")).Member}
 	w.is(c.roomForInvitation(NewMember), failure.TooLarge)
 	w.ok(c.roomForInvitation(PoolHost))
 }

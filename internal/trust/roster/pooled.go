@@ -49,12 +49,12 @@ func (r *Roster) PoolID() (id ids.Strand, pooled bool) {
 // strand, whatever that once was.
 func (r *Roster) IsPools(d ids.Device) bool {
 	_, pooled := r.PoolID()
-	return pooled && slices.Contains(r.Pooled.Hosts, d) && r.Devices[d].Host && caps.Of(caps.Read).Covers(r.Members[r.Devices[d].Member].Caps)
+	return pooled && slices.Contains(r.Pooled.Hosts, d) && r.Devices.Get(d).Host && caps.Of(caps.Read).Covers(r.Members.Get(r.Devices.Get(d).Member).Caps)
 }
 
 // PoolMayAdd reports whether a device is new to the strand, or was last removed by a pool.
 func (r *Roster) PoolMayAdd(id ids.Device) bool {
-	d, known := r.Devices[id]
+	d, known := r.Devices.Find(id)
 	return !known || d.Removed && r.IsPools(id)
 }
 
@@ -80,11 +80,11 @@ func (c *change) setPool(m *rosterpb.Pooled) error {
 	}
 	before := cmp.Or(c.Pooled, new(Pooled)).Hosts
 	next.Hosts = slices.DeleteFunc(next.Hosts, func(id ids.Device) bool {
-		d := c.Devices[id]
+		d := c.Devices.Get(id)
 		return !d.Host || d.Removed || !d.Storage && !slices.Contains(before, id) // someone has begun to remove it
 	})
 	for _, d := range before {
-		if c.Devices[d].Removed {
+		if c.Devices.Get(d).Removed {
 			next.Hosts = append(next.Hosts, d)
 		}
 	}
@@ -121,12 +121,12 @@ func (c *change) dismiss(host []byte) error {
 	if !c.IsPools(id) {
 		return failure.New(failure.Forbidden, "that device is not one of the hosts that the strand's pool has chosen")
 	}
-	d := c.Devices[id]
+	d := c.Devices.Get(id)
 	t := Target{Member: d.Member}
 	if len(c.DevicesOf(d.Member)) != 1 || d.Removed { // an admin has given the host's member another device
 		t.Device = id
 	}
-	stays := func(other ids.Device) bool { return other != id && c.Devices[other].Storage }
+	stays := func(other ids.Device) bool { return other != id && c.Devices.Get(other).Storage }
 	voters := c.Active(func(other Device) bool { return stays(other.ID) && c.IsPools(other.ID) && c.votes(other.ID) })
 	switch err := c.keepsAnAdmin(t); {
 	case err != nil || c.gone(t):
@@ -142,7 +142,7 @@ func (c *change) dismiss(host []byte) error {
 
 // release ends a pool's say over hosts that someone else takes away: those of a guest, or the pool's own.
 func (c *change) release(t Target) error {
-	isMeant := func(d ids.Device) bool { return t.has(c.Devices[d]) }
+	isMeant := func(d ids.Device) bool { return t.has(c.Devices.Get(d)) }
 	if c.Pooled == nil || !slices.ContainsFunc(c.Pooled.Hosts, isMeant) {
 		return c.unlist(t)
 	}

@@ -30,7 +30,7 @@ func SetPushAddress(url, key string) ([]byte, error) {
 func (c *change) setPushAddress(m *rosterpb.PushAddress) error {
 	switch url := m.GetUrl(); {
 	case url == "":
-		return c.dropPushAddress(c.Devices[c.Actor])
+		return c.dropPushAddress(c.Devices.Get(c.Actor))
 	case len(url) > maxPushURL || !strings.HasPrefix(url, "https://") && !strings.HasPrefix(url, "http://"):
 		return failure.New(failure.Invalid, "a push address is an https or http URL of at most %d bytes", maxPushURL)
 	case len(m.GetKey()) != 0 && len(m.GetKey()) != pushKeySize:

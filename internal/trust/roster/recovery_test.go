@@ -57,7 +57,7 @@ func TestARecoveryKeyIsOnlyForAnAdminsOwnDevice(t *testing.T) {
 	w.ok(w.do("root", Grant("ada", caps.MustParse("admin"))))
 	w.ok(w.redeem("phone", w.link("ada", Offer{Kind: Recovery, For: "root", Caps: caps.MustParse("storage")})))
 	w.holds("phone", "admin")
-	if r := w.roster(); r.Devices[device("phone")].Member != r.Devices[device("ada")].Member {
+	if r := w.roster(); r.Devices.Get(device("phone")).Member != r.Devices.Get(device("ada")).Member {
 		t.Error("the key admitted another member's device")
 	}
 }
@@ -75,7 +75,7 @@ func TestDevicesAreFoundByName(t *testing.T) {
 		t.Errorf("a device's name hid a member's: %v, %v", found, err)
 	}
 	w.ok(w.do("root", Remove("Ada/Old Phone")))
-	if d := w.roster().Devices[device("ada")]; !d.Removed || d.Name != "old phone" {
+	if d := w.roster().Devices.Get(device("ada")); !d.Removed || d.Name != "old phone" {
 		t.Errorf("the device is %+v", d)
 	}
 }

@@ -26,16 +26,16 @@ func (r *Roster) Removals() Removals {
 	if r == nil {
 		return all
 	}
-	for id, d := range r.Devices {
+	for d := range r.Devices.All() {
 		if d.Removed {
-			all.Devices[id.String()] = d.Since
-		} else if d.Storage || r.Members[d.Member].Caps.Has(caps.Admin) {
-			all.Keepers = append(all.Keepers, id.String())
+			all.Devices[d.ID.String()] = d.Since
+		} else if d.Storage || r.Members.Get(d.Member).Caps.Has(caps.Admin) {
+			all.Keepers = append(all.Keepers, d.ID.String())
 		}
 	}
-	for id, m := range r.Members {
+	for m := range r.Members.All() {
 		if m.Removed {
-			all.Members = append(all.Members, id)
+			all.Members = append(all.Members, m.ID)
 		}
 	}
 	return all
@@ -57,13 +57,13 @@ type Renewal struct {
 
 // MayRenew is [Roster.MayRecover] for a device that may have come after the roster: as an admin's, or with no member but a recovery key.
 func (r *Roster) MayRenew(d, authority ids.Device, member string) bool {
-	switch _, known := r.Devices[d]; {
+	switch _, known := r.Devices.Find(d); {
 	case known:
 		return r.Admits(d) && r.MayRecover(authority)
 	case member == "":
 		return r.MayRecover(authority)
 	}
-	return !r.Members[member].Removed && r.Members[member].Caps.Has(caps.Admin)
+	return !r.Members.Get(member).Removed && r.Members.Get(member).Caps.Has(caps.Admin)
 }
 
 // Recover is [Recover] with the renewal. It ends every invitation and recovery key, since any may have been used or revoked.
@@ -108,10 +108,10 @@ func (n *Renewal) admit(c *change) error {
 
 func (n *Renewal) clear(c *change) error {
 	for _, t := range n.Remove {
-		if c.Members[t.Member].ID == "" || c.gone(t) {
+		if c.Members.Get(t.Member).ID == "" || c.gone(t) {
 			continue
 		}
-		if t.has(c.Devices[n.Actor]) {
+		if t.has(c.Devices.Get(n.Actor)) {
 			return failure.New(failure.Invalid, "the strand was not recovered, since that would remove this device")
 		}
 		if err := cmp.Or(c.release(t), c.expel(t)); err != nil {

@@ -54,19 +54,19 @@ func (r *Roster) exceptHosts() {
 	if r.impliedRole(hostCaps) == "" {
 		return
 	}
-	for _, d := range r.Devices {
-		if m, ok := r.Members[d.Member]; ok && d.Host {
+	for d := range r.Devices.All() {
+		if m, ok := r.Members.Find(d.Member); ok && d.Host {
 			m.Role = ""
-			r.Members[d.Member] = m
+			r.Members.Put(m)
 		}
 	}
 }
 
 func (r *Roster) addRole(w *row) {
 	id, role := next[string](w), next[string](w)
-	if m, ok := r.Members[id]; ok {
+	if m, ok := r.Members.Find(id); ok {
 		m.Role = role
-		r.Members[id] = m
+		r.Members.Put(m)
 	} else if i := slices.IndexFunc(r.Invitations, func(v Invitation) bool { return v.ID == id }); i >= 0 {
 		r.Invitations[i].Role = role
 	}
@@ -187,12 +187,11 @@ func (c *change) deleteRole(name string) error {
 }
 
 func (r *Roster) holdersOf(role string) (members []string) {
-	for id, m := range r.Members {
+	for m := range r.Members.All() {
 		if m.Role == role && !m.Removed {
-			members = append(members, id)
+			members = append(members, m.ID)
 		}
 	}
-	slices.Sort(members)
 	return members
 }
 

@@ -28,8 +28,8 @@ type Roster struct {
 	// Level is the strand's. ReadLevel, which is no higher, is the last at which SQLite changed: see [Roster.Readable].
 	Level, ReadLevel level.Level
 	// Members and Devices include those that were removed.
-	Members map[string]Member
-	Devices map[ids.Device]Device
+	Members Members
+	Devices Devices
 	// Invitations are neither used nor cancelled. Some may have expired.
 	Invitations []Invitation
 	// DiscoveryKeys are what storage members publish under, newest first. A removal or a recovery adds one.
@@ -158,14 +158,14 @@ type Invitation struct {
 
 // Authority returns the member that d acts for and what d may do, storage included.
 func (r *Roster) Authority(d ids.Device) (member string, c caps.Set, err error) {
-	device, ok := r.Devices[d]
+	device, ok := r.Devices.Find(d)
 	switch {
 	case !ok:
 		return "", caps.Set{}, failure.New(failure.Forbidden, "this device is not a member of the strand")
 	case device.Removed:
 		return "", caps.Set{}, failure.New(failure.Removed, "this device was removed from the strand")
 	}
-	c = r.Members[device.Member].Caps
+	c = r.Members.Get(device.Member).Caps
 	if device.Storage {
 		c = c.With(caps.Storage)
 	}
@@ -180,18 +180,17 @@ func (r *Roster) DevicesOf(member string) []Device {
 // Active returns the devices that have not been removed and that match, in a fixed order.
 func (r *Roster) Active(match func(Device) bool) []Device {
 	var devices []Device
-	for _, d := range r.Devices {
+	for d := range r.Devices.All() {
 		if !d.Removed && match(d) {
 			devices = append(devices, d)
 		}
 	}
-	slices.SortFunc(devices, func(a, b Device) int { return a.ID.Compare(b.ID) })
 	return devices
 }
 
 // LastRemoval returns the position at which a device was last removed, of those that have not come back, or 0.
 func (r *Roster) LastRemoval() (position uint64) {
-	for _, d := range r.Devices {
+	for d := range r.Devices.All() {
 		if d.Removed {
 			position = max(position, d.Since)
 		}
@@ -206,7 +205,7 @@ func (v Invitation) MadeAfter(position uint64) bool { return v.position > positi
 // and the one it joined under, which is published however many removals it has slept through.
 func (r *Roster) DiscoveryKeysOf(d ids.Device) [][32]byte {
 	keys := r.DiscoveryKeys[:1:1]
-	if i := slices.Index(r.eras, r.Devices[d].era); i > 0 {
+	if i := slices.Index(r.eras, r.Devices.Get(d).era); i > 0 {
 		keys = append(keys, r.DiscoveryKeys[i])
 	}
 	return keys
@@ -233,19 +232,19 @@ const minPrefix = 4
 // Only a whole id finds one that was removed. Whole ids come first, so a member can't take a name that hides one.
 func (r *Roster) Find(who string) (Target, error) {
 	who = strings.TrimSpace(who)
-	if _, ok := r.Members[who]; ok {
+	if _, ok := r.Members.Find(who); ok {
 		return Target{Member: who}, nil
 	}
-	if id, err := ids.ParseDevice(who); err == nil && r.Devices[id].Member != "" {
-		return Target{r.Devices[id].Member, id}, nil
+	if id, err := ids.ParseDevice(who); err == nil && r.Devices.Get(id).Member != "" {
+		return Target{r.Devices.Get(id).Member, id}, nil
 	}
 	abbreviates := func(id string) bool { return len(who) >= minPrefix && strings.HasPrefix(id, who) }
 	var found []Target
 	named, alike := false, looksLike(who)
-	for _, m := range r.Members {
+	for m := range r.Members.All() {
 		named = named || !m.Removed && sameName(m.Name, who)
 	}
-	for _, m := range r.Members { // an older strand may have names that look alike, and then either may be meant
+	for m := range r.Members.All() { // an older strand may have names that look alike, and then either may be meant
 		if !m.Removed && (named && alike(m.Name) || abbreviates(m.ID)) {
 			found = append(found, Target{Member: m.ID})
 		}

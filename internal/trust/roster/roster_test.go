@@ -32,7 +32,7 @@ func TestAnInvitationAdmitsOneDevice(t *testing.T) {
 	if w.ok(err); !bytes.Equal(first, again) {
 		t.Errorf("resuming gave member %s, and joining %s", again, first)
 	}
-	if r := w.roster(); len(r.Invitations) != 0 || !CheckConsent(device("ada"), strand, r.Devices[device("ada")].Consent) {
+	if r := w.roster(); len(r.Invitations) != 0 || !CheckConsent(device("ada"), strand, r.Devices.Get(device("ada")).Consent) {
 		t.Errorf("after the redemption: %+v", r)
 	}
 	w.is(w.do("root", Invite(Offer{Key: l.PublicKey(), Kind: NewMember, Lifetime: time.Hour})), failure.Invalid)
@@ -118,7 +118,7 @@ func TestDevices(t *testing.T) {
 	w.ok(w.do("root", Remove(device("bob").String())))
 	w.ok(w.redeem("bob's new phone", w.link("root", Offer{Kind: NewDevice, For: "bob"})))
 	r := w.roster()
-	if d := r.Devices[device("bob's new phone")]; d.Member != r.Devices[device("bob")].Member || r.Members[d.AddedBy].Name != "root" {
+	if d := r.Devices.Get(device("bob's new phone")); d.Member != r.Devices.Get(device("bob")).Member || r.Members.Get(d.AddedBy).Name != "root" {
 		t.Errorf("the replacement is %+v", d)
 	}
 	pending = w.link("root", Offer{Kind: NewDevice, For: "bob"})
@@ -135,7 +135,7 @@ func TestNames(t *testing.T) {
 	}
 	w.ok(w.redeem("root", l)) // a member is only told that it is one
 	w.ok(w.redeem("someone", reserved))
-	ada := w.roster().Devices[device("someone")].Member
+	ada := w.roster().Devices.Get(device("someone")).Member
 	w.is(w.do("bob", Redeem(l, key("bob"), ada)), failure.Invalid)
 	w.ok(w.redeem("bob", l)) // none of those used the link up
 	for _, who := range []string{"ada", ada, ada[:6], device("someone").String(), device("someone").Short()} {
@@ -180,13 +180,13 @@ func TestOnlyANewInvitationBringsADeviceBack(t *testing.T) {
 	w := newWorld(t)
 	first, spare := w.link("root", member("")), w.link("root", member(""))
 	w.ok(w.redeem("ada", first))
-	before := w.roster().Devices[device("ada")].Member
+	before := w.roster().Devices.Get(device("ada")).Member
 	w.ok(w.do("ada", Remove(Self)))
 	w.is(w.redeem("ada", first), failure.Removed)
 	w.is(w.redeem("ada", spare), failure.Removed)
 	w.join("ada", "read")
 	w.holds("ada", "read")
-	if r := w.roster(); r.Devices[device("ada")].Member == before || !r.Members[before].Removed {
+	if r := w.roster(); r.Devices.Get(device("ada")).Member == before || !r.Members.Get(before).Removed {
 		t.Error("the member's id was reused")
 	}
 }
@@ -270,12 +270,12 @@ func (w *world) check(before *Roster, actor ids.Device, err error) {
 	for _, d := range r.Active(func(Device) bool { return true }) {
 		_, now, _ := r.Authority(d.ID)
 		_, had, absent := before.Authority(d.ID)
-		if r.Members[d.Member].Removed || absent == nil && !had.Covers(now) && !holds.Has(caps.Admin) {
+		if r.Members.Get(d.Member).Removed || absent == nil && !had.Covers(now) && !holds.Has(caps.Admin) {
 			w.Fatalf("device %+v went from %s to %s", d, had, now)
 		}
 	}
 	for _, v := range r.Invitations {
-		if r.Devices[v.IssuerDevice].Removed || r.Members[v.Member].Removed {
+		if r.Devices.Get(v.IssuerDevice).Removed || r.Members.Get(v.Member).Removed {
 			w.Fatalf("invitation %+v outlived a removal", v)
 		}
 	}

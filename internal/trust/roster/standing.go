@@ -7,9 +7,9 @@ func (r *Roster) Admits(d ids.Device) bool {
 	if r == nil {
 		return false
 	}
-	device, known := r.Devices[d]
+	device, known := r.Devices.Find(d)
 	return known && !device.Removed
 }
 
 // HasRemoved reports whether a device was a member, and no longer is. r may be nil.
-func (r *Roster) HasRemoved(d ids.Device) bool { return r != nil && r.Devices[d].Removed }
+func (r *Roster) HasRemoved(d ids.Device) bool { return r != nil && r.Devices.Get(d).Removed }

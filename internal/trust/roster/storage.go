@@ -27,7 +27,7 @@ func (c *change) takeSeat(seat uint64, endorsement []byte) error {
 	if len(endorsement) > ed25519.SignatureSize {
 		return errUnknownOp
 	}
-	signatures := slices.Concat(c.Devices[c.Actor].Consent, endorsement)
+	signatures := slices.Concat(c.Devices.Get(c.Actor).Consent, endorsement)
 	if err := c.write(`UPDATE strand_private_devices SET seat = ?2, consent = ?3 WHERE id = ?1`, c.Actor.String(), seat, signatures); err != nil {
 		return err
 	}
@@ -46,14 +46,14 @@ func (c *change) grantStorage(d Device) error {
 // unless leaving can be expected to finish. Safety doesn't rest on that guess: see [change.remove].
 func (c *change) retire(m *rosterpb.Retire) error {
 	// A request that was long on its way must not undo an admin's later adding of the host.
-	if m.GetIndex() <= max(c.storageGrantedAt, c.Devices[c.Actor].LogFrom) {
+	if m.GetIndex() <= max(c.storageGrantedAt, c.Devices.Get(c.Actor).LogFrom) {
 		return failure.New(failure.Overloaded, "the request to leave is out of date")
 	}
-	stored := c.Devices[c.Actor].Storage
+	stored := c.Devices.Get(c.Actor).Storage
 	if err := c.unseat(Self); err != nil || !stored || m.GetInsist() {
 		return err
 	}
-	if !c.CanGoOnWith(func(d ids.Device) bool { return c.Devices[d].Storage }, m.GetIndex()) {
+	if !c.CanGoOnWith(func(d ids.Device) bool { return c.Devices.Get(d).Storage }, m.GetIndex()) {
 		return failure.New(failure.Overloaded, "too few of its other voters are online and up to date to take over")
 	}
 	return nil
@@ -66,7 +66,7 @@ func (c *change) dropStorage(t Target) error { return cmp.Or(c.release(t), c.tak
 func (c *change) takeStorage(isMeant func(Device) bool) error {
 	leaving := c.Active(func(d Device) bool { return d.Storage && isMeant(d) })
 	staying := c.Active(func(d Device) bool { return d.Storage && !isMeant(d) })
-	if isMeant(c.Devices[c.defaultStorage]) {
+	if isMeant(c.Devices.Get(c.defaultStorage)) {
 		if err := c.chooseStorage(c.defaultStorage); err != nil {
 			return err
 		}
@@ -93,7 +93,7 @@ const enoughHosts = 3
 // HostsToTakeOver returns the hosts that have seats, if they are enough to relieve the device that has storage only by default.
 // Once that merely stands in, any storage devices will do.
 func (r *Roster) HostsToTakeOver() []Device {
-	if !r.Devices[r.defaultStorage].Storage {
+	if !r.Devices.Get(r.defaultStorage).Storage {
 		return nil
 	}
 	hosts := r.Active(func(d Device) bool {
@@ -117,7 +117,7 @@ func (c *change) handToHosts() error {
 // whenever it slept. [change.handToHosts] relieves it when there are three without it. It must be an admin's, since
 // anyone may have run a recovery with the admin's key.
 func (c *change) reviewStandIn() error {
-	d, known := c.Devices[c.defaultStorage]
+	d, known := c.Devices.Find(c.defaultStorage)
 	others := c.Active(func(other Device) bool { return other.Storage && other.ID != d.ID })
 	switch {
 	case known && !d.Storage && !d.NoCopy && c.MayRecover(d.ID) && len(others) == enoughHosts-1:
@@ -145,9 +145,7 @@ func (c *change) addStorage(d ids.Device) error {
 
 // setStorage gives a device storage and a seat, or takes both away if seat is 0.
 func (c *change) setStorage(d ids.Device, seat uint64) error {
-	device := c.Devices[d]
-	device.Storage, device.Seat = seat != 0, seat
-	c.Devices[d] = device
+	c.Devices.update(d, func(device *Device) { device.Storage, device.Seat = seat != 0, seat })
 	if err := c.write(`UPDATE strand_devices SET storage = ?2 WHERE id = ?1`, d.String(), seat != 0); err != nil {
 		return err
 	}
@@ -162,8 +160,8 @@ func (r *Roster) MayRecover(authority ids.Device) bool {
 // MayRecoverFrom is [Roster.MayRecover] for a recovery that went on from a log index. A right that was given since, or given
 // back, doesn't count, or it would bring to life a recovery that had been made without it.
 func (r *Roster) MayRecoverFrom(authority ids.Device, index uint64) bool {
-	if member, holds, _ := r.Authority(authority); holds.Has(caps.Admin) && !r.IsLeaving(r.Devices[authority]) { // a stranger holds nothing
-		return max(r.promoted[member], r.Devices[authority].LogFrom) < index
+	if member, holds, _ := r.Authority(authority); holds.Has(caps.Admin) && !r.IsLeaving(r.Devices.Get(authority)) { // a stranger holds nothing
+		return max(r.promoted[member], r.Devices.Get(authority).LogFrom) < index
 	}
 	secret := invite.SecretOf(authority[:])
 	return slices.ContainsFunc(r.RecoveryKeys(), func(v Invitation) bool { return v.Secret == secret && r.promoted[v.Issuer] < index })
@@ -190,7 +188,7 @@ func Recover(s programs.System, survivor, authority ids.Device, seat uint64) err
 	if _, _, err := r.Authority(survivor); err != nil {
 		return err
 	}
-	if !r.MayRecover(authority) || r.IsLeaving(r.Devices[survivor]) {
+	if !r.MayRecover(authority) || r.IsLeaving(r.Devices.Get(survivor)) {
 		return failure.New(failure.Forbidden, "recovering a strand needs the admin capability, or a recovery key")
 	}
 	c := &change{Roster: r, db: s}
@@ -207,8 +205,8 @@ func Recover(s programs.System, survivor, authority ids.Device, seat uint64) err
 
 // Founder returns the admins' oldest device. That created the strand, unless that one has gone.
 func (r *Roster) Founder() (founder ids.Device) {
-	for _, d := range r.Active(func(d Device) bool { return r.Members[d.Member].Caps.Has(caps.Admin) }) {
-		if founder.IsZero() || d.Since < r.Devices[founder].Since {
+	for _, d := range r.Active(func(d Device) bool { return r.Members.Get(d.Member).Caps.Has(caps.Admin) }) {
+		if founder.IsZero() || d.Since < r.Devices.Get(founder).Since {
 			founder = d.ID
 		}
 	}

@@ -6,10 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
-	"reflect"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -66,24 +63,17 @@ var (
 
 // Load reads the system tables.
 func Load(s programs.System) (*Roster, error) {
-	r := &Roster{Members: map[string]Member{}, Devices: map[ids.Device]Device{}}
+	r := new(Roster)
 	return r.complete(s, func(t table) error { return r.read(s, t, "") })
 }
 
 // Refresh returns what [Load] would, after Ops that have touched the given ids. It reads only their rows.
 func (r *Roster) Refresh(s programs.System, touched []string) (*Roster, error) {
 	touched = slices.Compact(slices.Sorted(slices.Values(touched)))
-	next := r.withSamePeople()
-	own := sync.OnceFunc(next.ownPeople)
+	next := r.clone()
 	next.Invitations = slices.DeleteFunc(next.Invitations, func(v Invitation) bool { return slices.Contains(touched, v.ID) })
 	// One query with json_each won't do, since a member's table can take that name.
 	return next.complete(s, func(t table) (err error) {
-		if add := t.add; t.query != invitationsTable.query {
-			t.add = func(r *Roster, w *row) { own(); add(r, w) }
-		}
-		if next.impliedRole(hostCaps) != "" { // for exceptHosts
-			own()
-		}
 		for _, id := range touched {
 			err = cmp.Or(err, next.read(s, t, ` WHERE id = ?`, id))
 		}
@@ -92,23 +82,9 @@ func (r *Roster) Refresh(s programs.System, touched []string) (*Roster, error) {
 }
 
 func (r *Roster) clone() *Roster {
-	c := r.withSamePeople()
-	c.ownPeople()
-	return c
-}
-
-// withSamePeople returns a copy whose Members and Devices must not be written before ownPeople.
-func (r *Roster) withSamePeople() *Roster {
 	c := *r
 	c.Invitations, c.Relays = slices.Clone(r.Invitations), slices.Clone(r.Relays)
 	return &c
-}
-
-func (r *Roster) ownPeople() { r.Members, r.Devices = maps.Clone(r.Members), maps.Clone(r.Devices) }
-
-// SameDevices reports whether two rosters are known to have the same, without comparing any. Either may be nil.
-func SameDevices(a, b *Roster) bool {
-	return a == b || a != nil && b != nil && reflect.ValueOf(a.Devices).UnsafePointer() == reflect.ValueOf(b.Devices).UnsafePointer()
 }
 
 // complete reads the settings into r, and has read add the rows of each other table.
@@ -184,7 +160,7 @@ func (r *Roster) addSettings(w *row) {
 func (r *Roster) addMember(w *row) {
 	m := Member{ID: next[string](w), Name: next[string](w), Caps: w.caps(), Removed: w.flag()}
 	m.Role = r.impliedRole(m.Caps)
-	r.Members[m.ID] = m
+	r.Members.Put(m)
 }
 
 func (r *Roster) addDevice(w *row) {
@@ -196,7 +172,7 @@ func (r *Roster) addDevice(w *row) {
 	if n := ed25519.SignatureSize; len(d.Consent) > n {
 		d.Consent, d.Endorsement = d.Consent[:n], d.Consent[n:]
 	}
-	r.Devices[d.ID] = d
+	r.Devices.Put(d)
 }
 
 func (r *Roster) addInvitation(w *row) {
