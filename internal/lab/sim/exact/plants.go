@@ -21,7 +21,7 @@ var plants = map[string][]edit{
 	"unsynced-outbox":          {{"internal/commit/outbox/outbox.go", "err := o.Disk.Sync()", "var err error"}},
 	"feed-to-removed":          {{"internal/replication/feed/source.go", "!serving || !t.Admits(device)", "!serving"}, {"internal/replication/feed/source.go", "sub.sent < t.LogFrom(device) || ", ""}},
 	"rollback-unwitnessed":     {{"internal/trust/witness/witness.go", "w.announce(o.Slate, o.TrustDisk)", "w.announce(nil, true)"}, {"internal/network/wire/stamp.go", "s.GetStartedFrom() < seen.GetCounter()", "false"}, {"internal/trust/witness/lineage.go", "if mark.GetRun() == w.run {", "if true {"}},
-	"only-voter-unwitnessed":   {{"internal/roles/voting/alone.go", "s.Device.Witness.Trusted()", "true"}},
+	"only-voter-unwitnessed":   {{"internal/roles/voting/alone.go", "> 0 || s.Device.Witness.Trusted()", "> 0 || true"}, {"internal/roles/voting/alone.go", "if s.Device.Witness.Trusted()", "if true"}},
 	"choice-readmits":          {{"internal/strands/arbiter/removals.go", "if err != nil || by.Readmit {", "if err != nil || true {"}},
 	"never-rests": {
 		{"internal/commit/consensus/leader.go", "if done && !g.unsettled()", "if false && !g.unsettled()"},
