@@ -105,6 +105,7 @@ func (q *liveQuery) show(r *Result) error {
 func (q *liveQuery) followCopy(ctx context.Context, p *part) error {
 	watcher := p.Watch() // before the first read, so that no change falls between
 	defer watcher.Close()
+	runs := p.node.Pool().NewLiveQuery()
 	for {
 		applied := watcher.Position()
 		var outboxChanged <-chan struct{}
@@ -114,13 +115,11 @@ func (q *liveQuery) followCopy(ctx context.Context, p *part) error {
 		}
 		var r *Result
 		var from inputs
-		var took time.Duration
-		if err := p.node.Pool().InBackground(ctx, func(ctx context.Context) (err error) {
-			began := time.Now()
+		took, err := runs.Run(ctx, func(ctx context.Context) (err error) {
 			r, from, err = q.strand.readWithInputs(ctx, q.query, level)
-			took = min(time.Since(began), txn.LongestRest)
 			return err
-		}); err != nil {
+		})
+		if err != nil {
 			return err
 		}
 		if q.queued && (r.Queued > 0 || p.Outbox().Waiting() > 0) {
@@ -132,7 +131,7 @@ func (q *liveQuery) followCopy(ctx context.Context, p *part) error {
 		if err := q.show(r); err != nil {
 			return err
 		}
-		task.Sleep(ctx, took) // a slow query over a busy table leaves some of its core
+		task.Sleep(ctx, min(took, txn.LongestRest)) // a slow query over a busy table leaves some of its core
 		if r.Position < applied {
 			task.Sleep(ctx, timing.Progress) // the disk has yet to take the change, and no other need follow
 		} else if err := awaitChange(ctx, watcher, from, outboxChanged); err != nil {

@@ -632,3 +632,5 @@ That reader also judged the forms that earlier second readers had written in pla
 |---|---|
 | `TestAWriteThatLosesItsRelayOnTheWayIsInDoubtAndHoldsNoOtherThere` forbade any warning with the word "disk". A new warning names the relays, and offers `--trust-disk`. The test now demands that one, and forbids any other with the word | Not yet read |
 | `TestAMachineThatIsResumedTwiceRepeatsNoNonceAtARelay` was expected to fail, and now demands that no nonce repeats. `TestPacketOfAnotherVersionIsToldThisOne` and `TestRelayOfAnotherVersionIsExplained` used version 3 as the unknown one, and now use 4 | Not yet read |
+| `TestBackgroundWorkLeavesMostOfThePool` demanded that exactly 682 live queries run at once, which took 2 GB. `TestFewLiveQueriesRunAtOnceAndSlowOnesDelayNoQuickOne` replaces it: at most 32 at once, all finish, and a quick one never waits | Not yet read |
+| `TestLiveQueriesTakeTurnsThatNoneCanKeep` demanded that a short live query run with no turn. Every run now waits behind payments, so it demands that even `SELECT 1` waits, where it asked that of a scan | Not yet read |

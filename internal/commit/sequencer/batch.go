@@ -72,6 +72,7 @@ type batch struct {
 	answerBytes int
 	results     wire.Results
 	wakeUps     []roster.PushAddress
+	hurried     []string
 	// claims give back the memory of its large writes.
 	claims []func()
 	recording
@@ -302,6 +303,7 @@ func (s *Sequencer) announce(b *batch, index uint64) {
 	if s.tell(b.verdicts); b.lacking != nil {
 		s.seekResults(b.lacking, index)
 	}
+	s.Replica.Name(b.hurried)
 	for _, address := range b.wakeUps {
 		s.WakeUp(s.Strand, address)
 	}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/uptime"
 	"github.com/strandline/strandline/internal/commit/consensus"
@@ -239,6 +240,7 @@ func (n *Node) start() (err error) {
 	d.Level = d.Network.Level(d.Self)
 	d.Liveness = consensus.NewLiveness(d.Network)
 	context.AfterFunc(n.ctx, d.MonitorVitals(&d.Device, func(work func()) { n.spawn(work) }))
+	d.Pool.RunLiveQueriesIn(func(ctx context.Context) (func(), error) { return d.Network.Loop().Turn(ctx, loop.Queries) })
 	d.Syncs = voting.NewSyncs(d.Network.Loop(), d.Disk)
 	d.Frames = voting.NewFrames(d.Network, d.Witness)
 	d.OldSeats = map[uint64]bool{}

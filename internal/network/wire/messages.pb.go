@@ -4289,7 +4289,11 @@ type Live struct {
 	// If set, each statement runs alone, and none is begun after so long. The reply may then have only the first few results.
 	SliceMs uint32 `protobuf:"varint,4,opt,name=slice_ms,json=sliceMs,proto3" json:"slice_ms,omitempty"`
 	// These are the device's slow queries, whose hold doesn't end that of its others.
-	Slow          bool `protobuf:"varint,5,opt,name=slow,proto3" json:"slow,omitempty"`
+	Slow bool `protobuf:"varint,5,opt,name=slow,proto3" json:"slow,omitempty"`
+	// The device can apply edits to a result, in place of a whole one.
+	TakesEdits bool `protobuf:"varint,6,opt,name=takes_edits,json=takesEdits,proto3" json:"takes_edits,omitempty"`
+	// For each statement, the names of the pieces in its last result. A voter that lacks them, and needs them, says so.
+	Pieces        [][]byte `protobuf:"bytes,7,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4357,6 +4361,20 @@ func (x *Live) GetSlow() bool {
 		return x.Slow
 	}
 	return false
+}
+
+func (x *Live) GetTakesEdits() bool {
+	if x != nil {
+		return x.TakesEdits
+	}
+	return false
+}
+
+func (x *Live) GetPieces() [][]byte {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
 }
 
 // Cancel says that nobody awaits the reply to a Call any more.
@@ -4776,6 +4794,8 @@ type Reply struct {
 	// To live queries with a slice: how long each result took, and the failure of the query after those, if it had one.
 	TookUs     []uint64 `protobuf:"varint,130,rep,packed,name=took_us,json=tookUs,proto3" json:"took_us,omitempty"`
 	NextFailed *Failure `protobuf:"bytes,131,opt,name=next_failed,json=nextFailed,proto3" json:"next_failed,omitempty"`
+	// To live queries with no pieces: a long result has changed, so ask again with them. The reply has nothing else.
+	NeedsPieces bool `protobuf:"varint,132,opt,name=needs_pieces,json=needsPieces,proto3" json:"needs_pieces,omitempty"`
 	// To a query: as in a Standing.
 	RestoredAt uint64 `protobuf:"varint,120,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	// To a question about progress: the sender's history, and councils that the asker may lack.
@@ -4892,6 +4912,13 @@ func (x *Reply) GetNextFailed() *Failure {
 		return x.NextFailed
 	}
 	return nil
+}
+
+func (x *Reply) GetNeedsPieces() bool {
+	if x != nil {
+		return x.NeedsPieces
+	}
+	return false
 }
 
 func (x *Reply) GetRestoredAt() uint64 {
@@ -5559,13 +5586,16 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x06claims\x18) \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12,\n" +
 	"\x05stamp\x18* \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12)\n" +
 	"\x04live\x18\x16 \x01(\v2\x15.strandline.wire.LiveR\x04liveB\t\n" +
-	"\arequest\"~\n" +
+	"\arequest\"\xb7\x01\n" +
 	"\x04Live\x12\x12\n" +
 	"\x04seen\x18\x01 \x03(\fR\x04seen\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x17\n" +
 	"\ahold_ms\x18\x03 \x01(\rR\x06holdMs\x12\x19\n" +
 	"\bslice_ms\x18\x04 \x01(\rR\asliceMs\x12\x12\n" +
-	"\x04slow\x18\x05 \x01(\bR\x04slow\"\x18\n" +
+	"\x04slow\x18\x05 \x01(\bR\x04slow\x12\x1f\n" +
+	"\vtakes_edits\x18\x06 \x01(\bR\n" +
+	"takesEdits\x12\x16\n" +
+	"\x06pieces\x18\a \x03(\fR\x06pieces\"\x18\n" +
 	"\x06Cancel\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"?\n" +
 	"\tResultsAt\x12\x14\n" +
@@ -5593,7 +5623,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\acreator\x18\x04 \x01(\fR\acreator\x12\x1d\n" +
 	"\n" +
-	"would_take\x18\x05 \x01(\fR\twouldTake\"\xda\x03\n" +
+	"would_take\x18\x05 \x01(\fR\twouldTake\"\xfe\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1a\n" +
@@ -5607,7 +5637,8 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"used_clock\x18\t \x01(\bR\tusedClock\x12\x18\n" +
 	"\atook_us\x18\x82\x01 \x03(\x04R\x06tookUs\x12:\n" +
 	"\vnext_failed\x18\x83\x01 \x01(\v2\x18.strandline.wire.FailureR\n" +
-	"nextFailed\x12\x1f\n" +
+	"nextFailed\x12\"\n" +
+	"\fneeds_pieces\x18\x84\x01 \x01(\bR\vneedsPieces\x12\x1f\n" +
 	"\vrestored_at\x18x \x01(\x04R\n" +
 	"restoredAt\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\x06R\ahistory\x124\n" +

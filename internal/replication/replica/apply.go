@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/engine"
 )
 
 var errDamaged = errors.New("the replica is damaged")
@@ -309,6 +310,9 @@ func (r *Replica) lockedPublish(s *step, advance func()) (divergence error) {
 		}
 	}
 	advance()
+	if r.news.Load().note(next.Index, s.tables...); next.Roster != prev.Roster {
+		r.news.Load().note(next.Index, engine.AnyTable)
+	}
 	r.state.Store(next)
 	if len(s.tables) > 0 || next.Position != prev.Position {
 		for w := range r.watchers {

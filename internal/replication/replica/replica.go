@@ -118,6 +118,7 @@ type Replica struct {
 	state    atomic.Pointer[State]
 	prepared []prepared
 	watchers map[*Watcher]struct{}
+	news     atomic.Pointer[news]
 	tables   []string // changed by the last batch that named any
 	advanced task.Signal
 	// recent holds the checksums of the latest states, ending with the head's, and expected those of some to come.
@@ -285,6 +286,7 @@ func (r *Replica) begin(first *State) {
 	r.postponed.Store(0)
 	r.shedTo.Store(0)
 	r.recent = []point{{first.Index, first.Checksum}}
+	r.news.Load().note(first.Index, engine.AnyTable)
 	r.state.Store(first)
 	for w := range r.watchers {
 		w.note(r.tables)

@@ -28,11 +28,12 @@ func (r *Replica) Watch() *Watcher {
 	return w
 }
 
-// Watched reports whether any Watcher is open.
+// Watched reports whether any Watcher or [Listener] is open.
 func (r *Replica) Watched() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.watchers) > 0
+	n := r.news.Load()
+	return len(r.watchers) > 0 || n != nil && n.listening > 0
 }
 
 func (w *Watcher) note(tables []string) {

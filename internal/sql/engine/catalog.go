@@ -140,6 +140,20 @@ func (c *conn) tablesScanned(p *prepared) ([]string, error) {
 	return names, nil
 }
 
+// noteScanned adds a statement's tables to the transaction's [Inputs].
+func (c *conn) noteScanned(p *prepared) {
+	if !c.budget.ListsInputs {
+		return
+	}
+	names, err := c.tablesScanned(p)
+	if err != nil {
+		names = []string{AnyTable}
+	}
+	for _, name := range slices.Concat(p.reads, names) {
+		c.scanned = addName(c.scanned, name)
+	}
+}
+
 // opcode is the column of [conn.codeOf] that names an instruction.
 const opcode = 1
 

@@ -43,6 +43,8 @@ type Budget struct {
 	MaxNewBytes int
 	// MaxResult lowers the bound on a one-shot program's results, in bytes.
 	MaxResult int
+	// ListsInputs asks a [Pool.Trial] for [Outcome.Inputs].
+	ListsInputs bool
 	// ProvesSuspects lets it spend the time to prove sound what the leader has yet to check. That suits no run that gives a verdict.
 	ProvesSuspects bool
 	// Indexes, unless nil, was begun for this program. Its trial and its run in the Writer must both have it.
@@ -78,8 +80,18 @@ type Outcome struct {
 	Wrote bool
 	// UsedClock reports that a [Pool.Trial] asked for the time.
 	UsedClock bool
+	// Inputs is set if the budget asks for it.
+	Inputs *Inputs
 	// Restored is set if a [Writer] has committed a restore.
 	Restored *Restored
 	// ToldTime reports that a [Writer]'s program asked for the time, other than to make an id.
 	ToldTime bool
+}
+
+// Inputs is what a read's results depend on, besides its text and its member's capabilities.
+type Inputs struct {
+	// Tables are those that it has read, in lower case. [AnyTable] says that any change may matter.
+	Tables []string
+	// Personal says that it has asked who runs it, and Fleeting that it has asked for the time, the position or random numbers.
+	Personal, Fleeting bool
 }

@@ -25,6 +25,7 @@ type world struct {
 	own       uint64 // the position that the transaction takes if it commits on this state
 	used      byte   // flagClock, flagSeed and flagPosition
 	toldTime  bool   // the clock was used by more than uuid7()
+	personal  bool   // it has asked who runs it
 	statement int    // counts from 1
 	writing   bool   // the running statement may write
 	changed   bool   // an earlier statement was an INSERT, UPDATE or DELETE
@@ -96,8 +97,8 @@ func (w *world) install(db *sqlite3.Conn, m module) error {
 		ctx.ResultInt64(max(int64(w.source().Uint64()), -math.MaxInt64)) // as in SQLite, abs(random()) can't overflow
 	})
 	define("randomblob", 1, w.randomBlob)
-	define("strand_member", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) { ctx.ResultText(w.env.Member) })
-	define("strand_device", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) { ctx.ResultText(w.env.Device.String()) })
+	define("strand_member", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) { w.identify(ctx, w.env.Member) })
+	define("strand_device", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) { w.identify(ctx, w.env.Device.String()) })
 	define("strand_notify", 1, w.notify)
 	define("strand_position", 0, w.position)
 	define("strand_stale", 0, w.stale)
@@ -116,6 +117,11 @@ func (w *world) install(db *sqlite3.Conn, m module) error {
 		define(name, 2, inexactBinary[name])
 	}
 	return errors.Join(errs...)
+}
+
+func (w *world) identify(ctx sqlite3.Context, id string) {
+	w.personal = true
+	ctx.ResultText(id)
 }
 
 // noteSearch reports whether it is the running statement's first.

@@ -17,8 +17,6 @@ const (
 	MaxTemp = 2000 << 20
 	// MaxOpen bounds the transactions that are open at once in a Pool. One more is refused as overloaded.
 	MaxOpen = 12 + 2036*is64Bit
-	// maxBackground is the share of those that may serve work which nobody is waiting for.
-	maxBackground = MaxOpen / 3
 )
 
 const is64Bit = bits.UintSize / 64

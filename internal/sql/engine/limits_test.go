@@ -7,14 +7,11 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/disk/pages"
-	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
@@ -176,25 +173,6 @@ func TestLargeJournalStillUndoes(t *testing.T) {
 	wantFailure(t, s.try(admin, change), failure.DiskFull, "temporary files")
 	s.exec(`UPDATE t SET n = 0 WHERE rowid <= 1000`)
 	s.want(`SELECT sum(n) FROM t`, "10000")
-}
-
-func TestBackgroundWorkLeavesMostOfThePool(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		pool, finish := NewPool(""), make(chan struct{})
-		var begun atomic.Int64
-		for range MaxOpen {
-			go pool.InBackground(t.Context(), func(context.Context) error { //nolint:errcheck // the count below tells
-				begun.Add(1)
-				<-finish
-				return nil
-			})
-		}
-		synctest.Wait()
-		equal(t, int(begun.Load()), MaxOpen/3)
-		close(finish)
-		synctest.Wait()
-		equal(t, int(begun.Load()), MaxOpen)
-	})
 }
 
 func TestPoolIsBoundedAndEmptiesItself(t *testing.T) {

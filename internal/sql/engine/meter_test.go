@@ -138,12 +138,13 @@ func TestATransactionEndsIfAStepFailsOnlyWhenItIsRunAgain(t *testing.T) {
 }
 
 func runLive(ctx context.Context, s *testStrand, sql string) error {
-	return s.pool.InBackground(ctx, func(ctx context.Context) error {
+	_, err := s.pool.NewLiveQuery().Run(ctx, func(ctx context.Context) error {
 		tx := s.begin(admin)
 		defer tx.Close()
 		_, err := tx.Run(ctx, stmt(sql))
 		return err
 	})
+	return err
 }
 
 func TestAnEndlessLiveQueryIsStoppedAndGivesUpItsMemory(t *testing.T) {

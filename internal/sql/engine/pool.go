@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/ration"
@@ -34,9 +32,9 @@ const (
 // Pool holds a node's connections to committed state, for all its strands. An unused Pool soon holds none,
 // and runs no timer. It is safe for concurrent use.
 type Pool struct {
-	spareDir   string
-	background *semaphore.Weighted
-	memory     *ration.Budget
+	spareDir string
+	lanes    lanes
+	memory   *ration.Budget
 
 	longestLiveRun time.Duration
 
@@ -70,10 +68,11 @@ func (p *Pool) TempDir() string { return p.spareDir }
 
 // NewPool returns an empty pool. spareDir, unless empty, takes the temporary files that don't fit in TMPDIR.
 func NewPool(spareDir string) *Pool {
-	p := &Pool{longestLiveRun: longestLiveRun, spareDir: spareDir, background: semaphore.NewWeighted(maxBackground)}
+	p := &Pool{longestLiveRun: longestLiveRun, spareDir: spareDir, lanes: newLanes()}
 	p.resting.bySchema = map[schemaName][]*list.Element{}
 	p.FitMemory(0)
-	p.awaitedTurns, p.backgroundTurns = newReadTurns()
+	p.awaitedTurns = newReadTurns()
+	p.backgroundTurns = p.awaitedTurns
 	return p
 }
 
@@ -83,16 +82,6 @@ func (p *Pool) FitMemory(bytes int64) {
 	defer p.mu.Unlock()
 	p.resting.maxBytes = cmp.Or(bytes, assumedMemory) / restingShare
 	p.memory = ration.NewBudget(bytes)
-}
-
-// InBackground calls fn, which opens one transaction at a time, once its turn has come.
-// One commit can wake any number of live queries, and they must leave transactions and cores for the application.
-func (p *Pool) InBackground(ctx context.Context, fn func(context.Context) error) error {
-	if err := p.background.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer p.background.Release(1)
-	return fn(context.WithValue(ctx, backgroundKey{}, true))
 }
 
 // Close closes the idle connections, and the others as their transactions end.
@@ -169,6 +158,9 @@ func (p *Pool) tryOnce(ctx context.Context, base Base, env programs.Env, program
 	}
 	o := c.runProgram(ctx, env, program, readOnly, budget, known)
 	o.UsedClock = c.world.used&programs.FlagClock != 0
+	if budget.ListsInputs {
+		o.Inputs = &Inputs{Tables: c.scanned, Personal: c.world.personal, Fleeting: c.world.used != 0}
+	}
 	c.meter.handOver(ctx, len(o.Results))
 	if o.Wrote {
 		wrote(c.conn)

@@ -11,20 +11,35 @@ import (
 // but a Writer's therefore needs a turn once it has proved not to be short, and there are only about as many turns as cores.
 // The watchdog ends a turn at its next tick, whatever its holder is doing. So neither an endless query nor a hung disk keeps others waiting.
 
+// Turns waits for a turn at a core, and returns the function that ends it.
+type Turns func(context.Context) (done func(), err error)
+
 // readTurns is one class of SQL's share of the cores.
 type readTurns struct {
-	*semaphore.Weighted
+	take Turns
 	// free is how often a run may poll the watchdog before it needs a turn. It does for each row, and each thousand instructions.
 	free int
 }
 
-// newReadTurns returns the turns for SQL that someone waits for, and for live queries. One commit can wake any number of those.
-func newReadTurns() (awaited, background readTurns) {
-	cores := int64(runtime.GOMAXPROCS(0))
-	return readTurns{semaphore.NewWeighted(cores), 200}, readTurns{semaphore.NewWeighted(max(cores/2, 1)), 20}
+func turnsOf(cores *semaphore.Weighted) Turns {
+	return func(ctx context.Context) (func(), error) { return func() { cores.Release(1) }, cores.Acquire(ctx, 1) }
 }
 
+// newReadTurns returns the turns for SQL that someone waits for.
+func newReadTurns() readTurns {
+	return readTurns{turnsOf(semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))), 200}
+}
+
+// RunLiveQueriesIn gives live queries turns of their own, which even a short one needs, since one commit can wake any
+// number. It precedes any use.
+func (p *Pool) RunLiveQueriesIn(turns Turns) { p.backgroundTurns = readTurns{take: turns} }
+
 type backgroundKey struct{}
+
+// InBackground marks the SQL that runs under ctx as a live query's. The caller bounds how many run at once.
+func InBackground(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backgroundKey{}, true)
+}
 
 // turnsFor returns the class of the SQL that runs under ctx.
 func (p *Pool) turnsFor(ctx context.Context) readTurns {
@@ -36,15 +51,15 @@ func (p *Pool) turnsFor(ctx context.Context) readTurns {
 
 // awaitTurn returns once the run has a turn, or has been told to stop. The watchdog doesn't tick meanwhile.
 func (w *watchdog) awaitTurn() {
-	if !w.turns.TryAcquire(1) {
-		w.disarm()
-		if w.turns.Acquire(w.caller, 1) != nil {
-			w.stop.Store(true)
-			return
-		}
+	w.disarm()
+	done, err := w.turns.take(w.caller)
+	if err != nil {
+		w.stop.Store(true)
+		return
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.turnDone = done
 	w.hasTurn.Store(true)
 	w.arm(watchTick)
 }
@@ -52,6 +67,6 @@ func (w *watchdog) awaitTurn() {
 func (w *watchdog) endTurn() {
 	if w.hasTurn.Load() {
 		w.hasTurn.Store(false)
-		w.turns.Release(1)
+		w.turnDone()
 	}
 }

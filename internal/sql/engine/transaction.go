@@ -20,6 +20,7 @@ type transaction struct {
 	budget   Budget
 	rows     rowWatch
 	written  []string // the tables that may have changed
+	scanned  []string // those that it has read, if its budget asks
 
 	leaves rowSet // see noteLeaf
 
@@ -240,6 +241,7 @@ func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e programs.
 			e, err = c.perform(p, args)
 			c.ended = c.ended || c.rows.violation != nil
 		}
+		c.noteScanned(p)
 		p.release()
 		c.forgetSchemaAfter(p)
 		c.undid = c.undid || err != nil || p.Kind == sqltext.Savepoint

@@ -26,10 +26,11 @@ type watchdog struct {
 	stop            atomic.Bool
 
 	// pool, unless nil, has the turns that long runs take. Only the running goroutine writes turns and polls.
-	pool    *Pool
-	turns   readTurns
-	polls   int
-	hasTurn atomic.Bool // changed under mu
+	pool     *Pool
+	turns    readTurns
+	polls    int
+	hasTurn  atomic.Bool // changed under mu, as turnDone is
+	turnDone func()
 	// awaitsMemory is set while the run may be waiting for that.
 	awaitsMemory atomic.Bool
 

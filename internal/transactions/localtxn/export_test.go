@@ -30,3 +30,18 @@ func (s *Server) Occupy(device ids.Device, while time.Duration) {
 	}
 	time.Sleep(time.Millisecond)
 }
+
+// Crowd gives a device the longest rest, as thousands of others' looks would if they took any time on a virtual clock.
+func (s *Server) Crowd(device ids.Device) {
+	s.shared.holds.mu.Lock()
+	defer s.shared.holds.mu.Unlock()
+	s.shared.holds.rested[holder{caller: caller{s.ID, device}}] = rest{shared: time.Now().Add(txn.LongestRest)}
+}
+
+// Remembered returns the index at which each remembered result was computed.
+func (s *Server) Remembered() (indexes []uint64) {
+	for e := s.shared.recent.byUse.Front(); e != nil; e = e.Next() {
+		indexes = append(indexes, e.Value.(*recentEntry).last.index)
+	}
+	return indexes
+}

@@ -40,8 +40,11 @@ type holds struct {
 	members users[memberOf]
 	devices users[ids.Device]
 	// rested has the end of each rest that is under way. A rest outlasts its hold, so that no answer waits for one.
-	rested map[holder]time.Time
+	rested map[holder]rest
 }
+
+// rest ends at own if its holder is hurried, and otherwise at shared.
+type rest struct{ own, shared time.Time }
 
 // enter lists a hold if there is room. It ends the holder's earlier one, which may be that of a run that was killed.
 func (h *holds) enter(who holder, member string, end context.CancelFunc) (leave func(), ok bool) {
@@ -58,7 +61,7 @@ func (h *holds) enter(who holder, member string, end context.CancelFunc) (leave 
 		return nil, false
 	}
 	if h.of == nil {
-		h.of, h.rested = map[holder]*context.CancelFunc{}, map[holder]time.Time{}
+		h.of, h.rested = map[holder]*context.CancelFunc{}, map[holder]rest{}
 	}
 	h.of[who] = &end
 	return func() {
@@ -74,21 +77,22 @@ func (h *holds) enter(who holder, member string, end context.CancelFunc) (leave 
 func (h *holds) beginRest(who holder, took time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	rest := min(took*restFactor*time.Duration(len(h.rested)+1), txn.LongestRest)
-	over := time.Now().Add(rest)
+	now, own := time.Now(), min(took*restFactor, txn.LongestRest)
+	shared := min(own*time.Duration(len(h.rested)+1), txn.LongestRest)
+	over := rest{now.Add(own), now.Add(shared)}
 	h.rested[who] = over
-	time.AfterFunc(rest, func() {
+	time.AfterFunc(shared, func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		if h.rested[who].Equal(over) {
+		if h.rested[who] == over {
 			delete(h.rested, who)
 		}
 	})
 }
 
-// restLeft is how long a holder must wait before its next look.
-func (h *holds) restLeft(who holder) time.Duration {
+// restLeft is how long a holder must wait before its next look, if it is hurried and if not.
+func (h *holds) restLeft(who holder) (own, shared time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return max(time.Until(h.rested[who]), 0)
+	return max(time.Until(h.rested[who].own), 0), max(time.Until(h.rested[who].shared), 0)
 }

@@ -45,13 +45,13 @@ func TestNoCrowdMakesARestLong(t *testing.T) {
 		for i := range 16 {
 			h.enter(holderOf(0, i), "ada", func() {})
 			h.beginRest(holderOf(0, i), 200*time.Millisecond)
-			if left := h.restLeft(holderOf(0, i)); left == 0 || left > txn.LongestRest {
+			if _, left := h.restLeft(holderOf(0, i)); left == 0 || left > txn.LongestRest {
 				t.Errorf("device %d rests for %v", i, left)
 			}
 		}
 		time.Sleep(time.Minute)
 		h.beginRest(holderOf(0, 0), time.Millisecond)
-		if left := h.restLeft(holderOf(0, 0)); left != restFactor*time.Millisecond {
+		if _, left := h.restLeft(holderOf(0, 0)); left != restFactor*time.Millisecond {
 			t.Errorf("once the crowd has gone, it rests for %v", left)
 		}
 	})

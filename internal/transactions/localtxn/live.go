@@ -2,7 +2,9 @@ package localtxn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"sync"
 	"time"
@@ -14,36 +16,59 @@ import (
 	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/transactions/txn"
 )
 
-// holdBeat is how often a device hears that its read is still held, and so about how soon it notices a voter's death.
-const holdBeat = 2 * time.Second
+const (
+	// holdBeat is how often a device hears that its read is still held, and so about how soon it notices a voter's death.
+	holdBeat = 2 * time.Second
+	// maxLooking bounds a strand's looks that queue for a turn, since one commit may wake thousands.
+	maxLooking = 16
+	// worthAsking is the size of a result from which it is cheaper to ask a device for its pieces than to send it whole.
+	worthAsking = 2 << 10
+)
 
 // liveRead is the remote read of a device's live queries.
 type liveRead struct {
 	*Server
 	who     holder
-	program []byte
+	queries []*liveQuery
 	asked   *wire.Live
 	promise member.Promise
+}
+
+// liveQuery is one of them.
+type liveQuery struct {
+	statement programs.Statement
+	hash      [sha256.Size]byte
+	// seen is the digest of the device's result, and names those of its pieces, once they are known.
+	seen, names []byte
+}
+
+// program is not kept, since a short call can repeat a long statement.
+func (q *liveQuery) program() ([]byte, error) {
+	return programs.OneShot([]programs.Statement{q.statement}, programs.OneShotOptions{})
 }
 
 // liveAnswer is what they give on one snapshot.
 type liveAnswer struct {
 	*wire.Reply
 	epoch uint64
-	// results counts those in the body. news says that the device lacks one, or must ask for more.
-	results int
-	news    bool
+	// news says that the device lacks a result, or must ask for more.
+	news bool
 }
 
-// RunLive answers the remote read of a device's live queries, without the results that the device has.
+// RunLive answers the remote read of a device's live queries, without what the device has of their results.
 // Holding it back decides only when it runs. It is then as fresh as any other, and the device's rights are checked as for any.
 func (s *Server) RunLive(ctx context.Context, from ids.Device, program []byte, live *wire.Live, promise member.Promise) (_ *wire.Reply, err error) {
-	l := liveRead{s, holder{caller{Strand: s.ID, Device: from}, live.GetSlow()}, program, live, promise}
+	l := liveRead{Server: s, who: holder{caller{Strand: s.ID, Device: from}, live.GetSlow()}, asked: live, promise: promise}
+	if l.queries, err = liveQueriesOf(program, live); err != nil {
+		return nil, err
+	}
 	var found *liveAnswer
 	if live.GetHoldMs() > 0 {
 		if found, err = l.hold(ctx); err != nil {
@@ -64,21 +89,55 @@ func (s *Server) RunLive(ctx context.Context, from ids.Device, program []byte, l
 	})
 }
 
-// answer runs each query by itself, with all the limits of a read, until the device's slice of time or the reply is full.
-func (l liveRead) answer(ctx context.Context, r *Reading) (*liveAnswer, error) {
-	a := &liveAnswer{Reply: &wire.Reply{Position: r.Env.Position, Index: r.Snapshot.Index, RestoredAt: r.Snapshot.Roster.Restores.Latest()}, epoch: r.Base.Epoch}
-	if l.asked.GetSliceMs() == 0 { // an older program can't take a part
-		return a, l.run(ctx, r, l.program, a)
-	}
-	queries, err := programs.DecodeOneShot(l.program)
+func liveQueriesOf(program []byte, live *wire.Live) (queries []*liveQuery, _ error) {
+	statements, err := programs.DecodeOneShot(program)
 	if err != nil {
-		return a, err
+		return nil, err
+	} else if len(statements) > txn.MaxLiveQueries {
+		return nil, programs.ErrMalformed()
 	}
-	over := time.Now().Add(min(time.Duration(l.asked.GetSliceMs())*time.Millisecond, protocol.MaxTime))
-	for i := 0; err == nil && i < len(queries) && (i == 0 || time.Now().Before(over)); i++ {
-		err = l.runAlone(ctx, r, queries[i], a)
+	for i, s := range statements {
+		q := &liveQuery{statement: s}
+		alone, err := q.program()
+		if err != nil {
+			return nil, err
+		} else if len(alone) > txn.MaxLiveQueryBytes {
+			return nil, programs.ErrMalformed()
+		}
+		q.hash = sha256.Sum256(alone)
+		if i < len(live.GetSeen()) {
+			q.seen = live.GetSeen()[i]
+		}
+		if i < len(live.GetPieces()) {
+			q.names = live.GetPieces()[i]
+		}
+		queries = append(queries, q)
 	}
-	switch a.news = a.news || a.results < len(queries); {
+	return queries, nil
+}
+
+var (
+	errReplyFull   = errors.New("the reply has no room for another result")
+	errNeedsPieces = errors.New("the device has not named its pieces")
+)
+
+// answer runs each query by itself, with all the limits of a read, until the device's slice of time or the reply is full.
+func (l liveRead) answer(ctx context.Context, r *Reading) (_ *liveAnswer, err error) {
+	a := &liveAnswer{Reply: &wire.Reply{Position: r.Env.Position, Index: r.Snapshot.Index, RestoredAt: r.Snapshot.Roster.Restores.Latest()}, epoch: r.Base.Epoch}
+	slice := time.Duration(l.asked.GetSliceMs()) * time.Millisecond
+	over := time.Now().Add(min(cmp.Or(slice, protocol.MaxTime), protocol.MaxTime))
+	for i := 0; err == nil && i < len(l.queries) && (i == 0 || time.Now().Before(over)); i++ {
+		err = l.add(ctx, r, l.queries[i], a)
+	}
+	partial := len(a.TookUs) < len(l.queries)
+	switch a.news = a.news || partial; {
+	case errors.Is(err, errNeedsPieces):
+		a.Reply = &wire.Reply{Position: a.Position, Index: a.Index, NeedsPieces: true}
+	case partial && slice == 0: // an older program can't take a part
+		if err == nil || errors.Is(err, errReplyFull) {
+			err = failure.New(failure.TooLarge, "the live queries pass the limits of one read")
+		}
+		return a, failure.AtStatement(err, len(a.TookUs)+1)
 	case err == nil, errors.Is(err, errReplyFull):
 	case ctx.Err() == nil && (failure.IsShortage(err) || !txn.Passing(failure.From(err))):
 		a.NextFailed = wire.FailureOf(err)
@@ -88,41 +147,70 @@ func (l liveRead) answer(ctx context.Context, r *Reading) (*liveAnswer, error) {
 	return a, nil
 }
 
-func (l liveRead) runAlone(ctx context.Context, r *Reading, query programs.Statement, a *liveAnswer) error {
-	program, err := programs.OneShot([]programs.Statement{query}, programs.OneShotOptions{})
+// add puts in an answer what the device lacks of a query's result.
+func (l liveRead) add(ctx context.Context, r *Reading, q *liveQuery, a *liveAnswer) error {
+	result, err := l.resultOf(ctx, r, q)
 	if err != nil {
 		return err
 	}
-	began := time.Now()
-	if err = l.run(ctx, r, program, a); err == nil {
-		a.TookUs = append(a.TookUs, uint64(time.Since(began).Microseconds()))
+	var part []byte
+	switch {
+	case bytes.Equal(result.Digest, q.seen):
+		q.names = result.Names
+	case !l.asked.GetTakesEdits():
+		part = result.Whole
+	case len(l.asked.GetPieces()) == 0 && q.names == nil && len(q.seen) > 0 && len(result.Whole) >= worthAsking:
+		return errNeedsPieces
+	default:
+		part = result.Edits(q.names)
 	}
-	return err
+	if len(a.Body)+len(part) > txn.MaxLiveReply {
+		return errReplyFull
+	}
+	a.Body, a.news = programs.AppendBytes(a.Body, part), a.news || part != nil
+	a.TookUs, a.UsedClock = append(a.TookUs, uint64(result.took.Microseconds())), a.UsedClock || result.usedClock
+	return nil
 }
 
-var errReplyFull = errors.New("the reply has no room for another result")
+// recall returns a query's last results, and learns the device's pieces from them if it can.
+func (l liveRead) recall(q *liveQuery, held caps.Set) []*liveResult {
+	last, names := l.shared.recent.find(l.ID, liveKey{q.hash, held, l.who.Device}, q.seen)
+	if q.names == nil && len(l.asked.GetPieces()) == 0 {
+		q.names = names
+	}
+	return last
+}
 
-// run adds a program's results to an answer. One that the device has is left empty.
-func (l liveRead) run(ctx context.Context, r *Reading, program []byte, a *liveAnswer) error {
-	outcome := l.Device.Pool.Trial(ctx, r.Base, r.Env, program, true, sequencer.Budget)
-	if outcome.Err != nil {
-		return outcome.Err
-	}
-	parts, err := programs.SplitResults(outcome.Results)
-	if err == nil && len(parts) != 1 && l.asked.GetSliceMs() > 0 {
-		return txn.ErrNotOneQuery
-	}
-	for _, part := range parts {
-		if seen := l.asked.GetSeen(); a.results < len(seen) && bytes.Equal(seen[a.results], programs.AppendDigest(nil, part)) {
-			part = nil
-		} else if len(a.Body)+len(part) > txn.MaxLiveReply {
-			return errReplyFull
+// resultOf runs a query, unless an earlier run is certain to have given the same.
+func (l liveRead) resultOf(ctx context.Context, r *Reading, q *liveQuery) (*liveResult, error) {
+	for _, last := range l.recall(q, r.Env.Caps) {
+		// Unchanged is asked first, since a replica follows its tables only from then on.
+		if !last.fleeting && last.epoch == r.Base.Epoch && (l.Replica.Unchanged(last.tables, min(last.index, r.Base.Index)) || last.index == r.Base.Index) {
+			return last, nil
 		}
-		a.Body, a.news = programs.AppendBytes(a.Body, part), a.news || part != nil
-		a.results++
 	}
-	a.UsedClock = a.UsedClock || outcome.UsedClock
-	return err
+	program, err := q.program()
+	if err != nil {
+		return nil, err
+	}
+	budget, began := sequencer.Budget, time.Now()
+	budget.ListsInputs = true
+	o := l.Device.Pool.Trial(ctx, r.Base, r.Env, program, true, budget)
+	if o.Err != nil {
+		return nil, o.Err
+	}
+	result := &liveResult{
+		Pieces: programs.Cut(o.Results), epoch: r.Base.Epoch, index: r.Base.Index, fleeting: o.Inputs.Fleeting, usedClock: o.UsedClock, took: time.Since(began),
+	}
+	for _, name := range o.Inputs.Tables {
+		result.tables = append(result.tables, wire.Text(name))
+	}
+	key := liveKey{statement: q.hash, caps: r.Env.Caps}
+	if o.Inputs.Personal || o.Inputs.Fleeting {
+		key.device = l.who.Device
+	}
+	l.shared.recent.add(l.ID, key, result)
+	return result, nil
 }
 
 // hold returns once a result seems to have changed, or the time is up. It gives the answer of a look that has found a change.
@@ -131,6 +219,7 @@ func (l liveRead) hold(ctx context.Context) (*liveAnswer, error) {
 	if err != nil {
 		return nil, err
 	}
+	_, held, _ := l.Replica.State().Roster.Authority(l.who.Device) // only to find hints by
 	var beating sync.WaitGroup
 	defer beating.Wait()
 	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(l.asked.GetHoldMs())*time.Millisecond, txn.LongestHold))
@@ -140,31 +229,30 @@ func (l liveRead) hold(ctx context.Context) (*liveAnswer, error) {
 		return nil, failure.New(failure.Overloaded, "the storage member has too many live queries")
 	}
 	defer leave()
+	for _, q := range l.queries { // before other devices' looks replace the results that this one has
+		l.recall(q, held)
+	}
 	beating.Go(func() {
 		for wait := txn.HedgeAfter / 4; task.Sleep(ctx, wait); wait = holdBeat {
 			l.promise(holdBeat + txn.HedgeAfter)
 		}
 	})
-	return l.awaitNews(ctx), nil
+	return l.awaitNews(ctx, asker), nil
 }
 
 // awaitNews looks after each commit. It gives nothing if a look fails, since the fresh read will say why.
-func (l liveRead) awaitNews(ctx context.Context) *liveAnswer {
-	watcher := l.Replica.Watch()
-	defer watcher.Close()
+func (l liveRead) awaitNews(ctx context.Context, asker string) *liveAnswer {
+	listener := l.Replica.Listen(asker)
+	defer listener.Close()
 	l.reader.readStale() // so that a voter which doesn't lead is told of commits at once
-	for seen := l.asked.GetPosition(); ctx.Err() == nil && l.votes(); {
-		if watcher.Position() <= seen {
-			select {
-			case <-watcher.C:
-				watcher.Changed()
-			case <-ctx.Done():
-			}
-			continue
+	for seen := l.asked.GetPosition(); l.votes(); {
+		if l.Replica.Advanced().Until(ctx, func() bool { return l.Replica.State().Position > seen || !l.votes() }) != nil {
+			return nil
 		}
-		task.Sleep(ctx, l.shared.holds.restLeft(l.who))
-		position := watcher.Position()
-		switch a, err := l.look(ctx); {
+		leave := l.awaitLook(ctx, listener, seen)
+		position := l.Replica.State().Position
+		a, err := l.look(ctx)
+		switch leave(); {
 		case errors.Is(err, failure.Overloaded):
 			task.Sleep(ctx, timing.Progress)
 		case err != nil:
@@ -176,6 +264,31 @@ func (l liveRead) awaitNews(ctx context.Context) *liveAnswer {
 		}
 	}
 	return nil
+}
+
+// awaitLook returns once the holder has rested, and the crowd has let it through. A commit after seen that names its
+// member spares it both, all but the rest that it would have if it were alone.
+func (l liveRead) awaitLook(ctx context.Context, listener *replica.Listener, seen uint64) (leave func()) {
+	own, shared := l.shared.holds.restLeft(l.who)
+	if own > 0 {
+		task.Sleep(ctx, own)
+	}
+	rested := time.After(shared - own)
+	var gate chan<- struct{}
+	for {
+		namedAt, named := listener.Named()
+		if namedAt > seen || ctx.Err() != nil {
+			return func() {}
+		}
+		select {
+		case <-rested:
+			gate = l.looking
+		case gate <- struct{}{}:
+			return func() { <-l.looking }
+		case <-named:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // look answers from this voter's replica alone.

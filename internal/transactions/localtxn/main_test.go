@@ -84,11 +84,8 @@ func simulate(t *testing.T, test func(*world)) {
 		first := open()
 		admin := device{must(first.Create(ctx, "s", node.CreateOptions{})), first}
 		join := func(can string) device {
-			public, key, _ := ed25519.GenerateKey(nil)
-			offer := roster.Offer{Key: public, Kind: roster.NewMember, Caps: caps.MustParse(can), Lifetime: time.Hour}
-			must(admin.Submit(ctx, strand.Request{Op: roster.Invite(offer)}))
 			n := open()
-			s := must(n.Join(ctx, invite.Link{Strand: admin.ID(), Name: "s", Key: key, View: admin.View()}, ""))
+			s := must(n.Join(ctx, w.invite(can), ""))
 			must(0, s.WaitReady(ctx))
 			return device{s, n}
 		}
@@ -100,6 +97,13 @@ func simulate(t *testing.T, test func(*world)) {
 		time.Sleep(5 * time.Second)
 		test(w)
 	})
+}
+
+func (w *world) invite(can string) invite.Link {
+	public, key, _ := ed25519.GenerateKey(nil)
+	admin, offer := w.voters[0], roster.Offer{Key: public, Kind: roster.NewMember, Caps: caps.MustParse(can), Lifetime: time.Hour}
+	must(admin.Submit(w.Context(), strand.Request{Op: roster.Invite(offer)}))
+	return invite.Link{Strand: admin.ID(), Name: "s", Key: key, View: admin.View()}
 }
 
 func (w *world) fate(from, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {

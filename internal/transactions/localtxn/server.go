@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/transactions/txn"
@@ -29,6 +30,7 @@ type Serving struct {
 	turns    admission
 	sessions sessions
 	holds    holds
+	recent   recentResults
 }
 
 // NewServing returns one with nothing to serve yet.
@@ -40,15 +42,20 @@ type Server struct {
 	reader *Reader
 	shared *Serving
 	votes  func() bool
+	// looking has a token for each look for a change that is running, or in the queue for a turn.
+	looking chan struct{}
 }
 
 // NewServer returns a Server that answers only while votes says that this device is a voter.
 func NewServer(reader *Reader, shared *Serving, votes func() bool) *Server {
-	return &Server{Strand: reader.Strand, reader: reader, shared: shared, votes: votes}
+	return &Server{Strand: reader.Strand, reader: reader, shared: shared, votes: votes, looking: make(chan struct{}, maxLooking)}
 }
 
-// Close ends the strand's sessions. No call may be running.
-func (s *Server) Close() { s.shared.sessions.Close(s.ID) }
+// Close ends the strand's sessions, and forgets its results. No call may be running.
+func (s *Server) Close() {
+	s.shared.sessions.Close(s.ID)
+	s.shared.recent.forget(s.ID)
+}
 
 // Run answers a remote read.
 func (s *Server) Run(ctx context.Context, from ids.Device, program []byte, promise member.Promise) (*wire.Reply, error) {
@@ -156,7 +163,7 @@ func (s *Server) awaitTurn(ctx context.Context, from ids.Device, wait time.Durat
 // inSpareTurn runs SQL that no device is waiting for, behind the reads that one is.
 func (s *Server) inSpareTurn(ctx context.Context, from ids.Device, run func(context.Context) error) error {
 	return s.shared.turns.do(ctx, ctx, caller{Strand: s.ID, Device: from}, true, func(ctx context.Context) error {
-		return s.Device.Pool.InBackground(ctx, run)
+		return run(engine.InBackground(ctx))
 	})
 }
 

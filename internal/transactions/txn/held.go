@@ -18,6 +18,12 @@ const LongestHold = 15 * time.Second
 // a frozen process's, or a hung disk's.
 const LongestRest = 2 * time.Second
 
+// Every round sends every query, so both their number and the size of each are bounded.
+const (
+	MaxLiveQueries    = 256
+	MaxLiveQueryBytes = 64 << 10
+)
+
 // MaxLiveReply bounds the results in one answer to live queries, in bytes.
 const MaxLiveReply = programs.MaxResult + 4<<20
 

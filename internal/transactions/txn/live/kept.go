@@ -36,7 +36,7 @@ func (l *Queries) Load() error {
 			l.list = nil
 			break
 		}
-		q.outcome, q.keptFrom = outcome{result: result, position: l.position}, 0
+		q.outcome, q.keptFrom = outcome{pieces: programs.Cut(result), position: l.position}, 0
 	}
 	return nil
 }
@@ -69,7 +69,7 @@ func (l *Queries) encode(r *round) (record []byte, needed bool) {
 			continue
 		}
 		for _, name := range q.names {
-			record = programs.AppendBytes(programs.AppendBytes(programs.AppendBytes(record, name), q.program), r.outcomes[i].result)
+			record = programs.AppendBytes(programs.AppendBytes(programs.AppendBytes(record, name), q.program), r.outcomes[i].result())
 		}
 	}
 	if record == nil {

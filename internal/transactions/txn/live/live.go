@@ -4,6 +4,8 @@
 // result is a fresh read, and those of one round have one position. A round begins only when the last has ended, so
 // that position never goes back.
 //
+// A result that has changed arrives as edits to the one that the device has.
+//
 // Each query has the limits of a read to itself. A voter answers as many as it can in a slice of time, and the next round
 // goes on with the rest. Slow queries move to a second lane, with rounds of its own, so that the others don't wait for them.
 //
@@ -22,9 +24,6 @@ import (
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/transactions/txn"
 )
-
-// Every round sends every query, so both their number and their size are bounded.
-const maxQueries, maxQueryBytes = 256, 64 << 10
 
 // Answer is what a watcher is shown.
 type Answer struct {
@@ -87,12 +86,20 @@ type query struct {
 
 // outcome is a query's last answer, which it got in the round answered.
 type outcome struct {
-	// result is encoded. It is replaced, and never changed.
-	result             []byte
+	// pieces is nil until it has been answered.
+	pieces             *programs.Pieces
 	answered, position uint64
 	took               time.Duration
 	// timed says that it may have asked for the time.
 	timed bool
+}
+
+// result returns the encoded result, or nil.
+func (o outcome) result() []byte {
+	if o.pieces == nil {
+		return nil
+	}
+	return o.pieces.Whole
 }
 
 // New returns a device's live queries in one strand. A device that may keep any must call [Queries.Load] next.
@@ -170,8 +177,8 @@ func (l *Queries) look(q *query, since uint64, takesStale bool) (sight, error) {
 		s.Trouble = q.trouble
 	}
 	fresh := q.ended > since && q.trouble == nil
-	if q.result != nil && (fresh || takesStale && q.keeps(q.outcome, l.position)) {
-		s.result, s.Position, s.Stale, s.misplaced = q.result, q.position, !fresh, fresh && l.misplaced(q)
+	if q.pieces != nil && (fresh || takesStale && q.keeps(q.outcome, l.position)) {
+		s.result, s.Position, s.Stale, s.misplaced = q.result(), q.position, !fresh, fresh && l.misplaced(q)
 	}
 	return s, q.err
 }
@@ -201,8 +208,8 @@ func (l *Queries) enter(program []byte, name string) (*query, error) {
 		entries += max(len(q.names), 1)
 	}
 	i := slices.IndexFunc(l.list, func(q *query) bool { return bytes.Equal(q.program, program) })
-	if isNew := i < 0 || name != "" && !slices.Contains(l.list[i].names, name); isNew && entries >= maxQueries || len(program)+len(name) > maxQueryBytes {
-		return nil, failure.New(failure.TooLarge, "a device with no copy may watch or keep %d queries of a strand, each of %d KiB with its arguments", maxQueries, maxQueryBytes>>10)
+	if isNew := i < 0 || name != "" && !slices.Contains(l.list[i].names, name); isNew && entries >= txn.MaxLiveQueries || len(program)+len(name) > txn.MaxLiveQueryBytes {
+		return nil, failure.New(failure.TooLarge, "a device with no copy may watch or keep %d queries of a strand, each of %d KiB with its arguments", txn.MaxLiveQueries, txn.MaxLiveQueryBytes>>10)
 	}
 	if i < 0 {
 		statements, err := programs.DecodeOneShot(program) // a copy, whose arguments nobody else can change

@@ -26,8 +26,8 @@ func plan(listed []*query) (order []*query, slice time.Duration) {
 	spare, room := slice/2, (txn.MaxLiveReply-programs.MaxResult)/2
 	var others []*query
 	for _, q := range slices.SortedStableFunc(slices.Values(listed), func(a, b *query) int { return cmp.Compare(a.took, b.took) }) {
-		if q.answered > 0 && !q.starved && q.took <= spare && len(q.result) <= room {
-			order, spare, room = append(order, q), spare-q.took, room-len(q.result)
+		if q.answered > 0 && !q.starved && q.took <= spare && len(q.result()) <= room {
+			order, spare, room = append(order, q), spare-q.took, room-len(q.result())
 		} else {
 			others = append(others, q)
 		}

@@ -1,6 +1,7 @@
 package live
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -120,23 +121,34 @@ func (l *Queries) ask(r *round, voter ids.Device) (ids.Device, error) {
 	if len(r.queries) == 0 { // it has only to erase what was kept
 		return ids.Device{}, nil
 	}
-	request := &wire.Live{Position: r.position, HoldMs: uint32(r.hold().Milliseconds()), SliceMs: uint32(r.slice.Milliseconds()), Slow: l.slow}
 	var statements []programs.Statement
-	for i, q := range r.queries {
-		statements, request.Seen = append(statements, q.statement), append(request.Seen, programs.AppendDigest(nil, r.outcomes[i].result))
+	for _, q := range r.queries {
+		statements = append(statements, q.statement)
 	}
 	program, err := programs.OneShot(statements, programs.OneShotOptions{})
 	if err != nil {
 		return ids.Device{}, err
 	}
+	request := l.requestFor(r)
 	var reply *wire.Reply
+	if !r.behind {
+		if reply, err = l.client.RunHeld(r.waiting, voter, program, request); reply.GetNeedsPieces() {
+			r.behind = true
+			request = l.requestFor(r)
+		}
+	}
 	if r.behind {
 		reply, voter, err = l.client.RunLive(l.client.Context(), program, request)
-	} else {
-		reply, err = l.client.RunHeld(r.waiting, voter, program, request)
 	}
 	if err == nil {
 		err = r.take(reply)
+	}
+	if errors.Is(err, programs.ErrOtherPieces) { // two pieces have one name
+		r.behind, request = true, l.requestFor(r)
+		request.HoldMs, request.TakesEdits, request.Pieces = 0, false, nil
+		if reply, voter, err = l.client.RunLive(l.client.Context(), program, request); err == nil {
+			err = r.take(reply)
+		}
 	}
 	if err == nil && l.slow { // to the kept results, this is a read like any other
 		err = l.other.Reach(l.client.Context(), r.position)
@@ -147,27 +159,41 @@ func (l *Queries) ask(r *round, voter ids.Device) (ids.Device, error) {
 	return voter, nil
 }
 
-// take reads a reply. A voter of an older program answers all the queries, and gives no times.
-func (r *round) take(reply *wire.Reply) error {
-	took := reply.GetTookUs()
-	if r.nextFailed = reply.GetNextFailed().Err(); len(took) == 0 && r.nextFailed == nil {
+// requestFor says what the device has. A held round leaves out the pieces' names, which the voter that gave them knows.
+func (l *Queries) requestFor(r *round) *wire.Live {
+	request := &wire.Live{Position: r.position, HoldMs: uint32(r.hold().Milliseconds()), SliceMs: uint32(r.slice.Milliseconds()), Slow: l.slow, TakesEdits: true}
+	for _, o := range r.outcomes {
+		had := cmp.Or(o.pieces, new(programs.Pieces))
+		if request.Seen = append(request.Seen, had.Digest); r.behind {
+			request.Pieces = append(request.Pieces, had.Names)
+		}
+	}
+	return request
+}
+
+// take reads a reply, or else changes nothing. A voter of an older program answers all the queries, and gives no times.
+func (r *round) take(reply *wire.Reply) (err error) {
+	took, nextFailed := reply.GetTookUs(), reply.GetNextFailed().Err()
+	if len(took) == 0 && nextFailed == nil {
 		took = make([]uint64, len(r.queries))
 	}
-	if len(took) > len(r.queries) || len(took) == len(r.queries) && r.nextFailed != nil {
+	if len(took) > len(r.queries) || len(took) == len(r.queries) && nextFailed != nil {
 		return failure.New(failure.Internal, "a storage member answered more live queries than it was asked")
 	}
-	r.done, r.position = len(took), reply.GetPosition()
-	parts := programs.Decoder{Rest: reply.GetBody()}
+	outcomes, parts := slices.Clone(r.outcomes), programs.Decoder{Rest: reply.GetBody()}
 	for i, us := range took {
-		result := parts.Bytes()
-		if len(result) == 0 {
-			result = r.outcomes[i].result
+		pieces := outcomes[i].pieces
+		if edits := parts.Bytes(); len(edits) > 0 {
+			if pieces, err = pieces.Apply(edits); err != nil {
+				return err
+			}
 		}
-		r.outcomes[i] = outcome{result, r.number, r.position, time.Duration(us) * time.Microsecond, reply.GetUsedClock()}
+		outcomes[i] = outcome{pieces, r.number, reply.GetPosition(), time.Duration(us) * time.Microsecond, reply.GetUsedClock()}
 	}
 	if parts.Bad || len(parts.Rest) > 0 {
 		return txn.ErrNotOneQuery
 	}
+	r.outcomes, r.position, r.done, r.nextFailed = outcomes, reply.GetPosition(), len(took), nextFailed
 	return nil
 }
 

@@ -1,0 +1,67 @@
+package programs
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func listings(random *rand.Rand, n int) []byte {
+	whole := []byte{FormatVersion}
+	for i := range n {
+		whole = fmt.Appendf(whole, "listing %d costs %x;", i, random.Uint64())
+	}
+	return whole
+}
+
+func TestEditsMakeTheNewResultOfTheOld(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 300 {
+		old := listings(random, random.IntN(1<<random.IntN(12)))
+		if random.IntN(5) == 0 {
+			old = append(old, make([]byte, random.IntN(20000))...) // equal pieces
+		}
+		now := slices.Clone(old)
+		for range random.IntN(6) {
+			at := 1 + random.IntN(len(now))
+			now = slices.Replace(now, at, min(at+random.IntN(200), len(now)), listings(random, random.IntN(4))...)
+		}
+		edits := Cut(now).Edits(Cut(old).Names)
+		if got, err := Cut(old).Apply(edits); err != nil || !bytes.Equal(got.Whole, now) || len(edits) > len(now) {
+			t.Fatalf("%d bytes of edits, from %d bytes to %d: %v", len(edits), len(old), len(now), err)
+		}
+	}
+}
+
+func TestOneChangeToALongResultIsShort(t *testing.T) {
+	old := listings(rand.New(rand.NewPCG(3, 4)), 8000)
+	had := Cut(old)
+	if edits := Cut(slices.Insert(slices.Clone(old), len(old)/3, 'x')).Edits(had.Names); len(edits)+len(had.Names) > len(old)/50 {
+		t.Errorf("%d bytes of names and %d of edits, for a result of %d", len(had.Names), len(edits), len(old))
+	}
+}
+
+func TestEditsNeverMakeAWrongResult(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	old := listings(random, 300)
+	now := append(slices.Clone(old), "more"...)
+	edits := Cut(now).Edits(Cut(old).Names)
+	for _, other := range []*Pieces{nil, Cut(old[:100]), Cut(listings(random, 400))} {
+		if _, err := other.Apply(edits); !errors.Is(err, ErrOtherPieces) {
+			t.Errorf("other pieces gave %v", err)
+		}
+	}
+	for range 3000 {
+		damaged := slices.Clone(edits[:1+random.IntN(len(edits))])
+		if at := random.IntN(len(damaged)); at > 0 {
+			damaged[at] = byte(random.Uint32())
+		}
+		if got, err := Cut(old).Apply(damaged); err == nil && !bytes.Equal(got.Whole, now) {
+			t.Fatalf("%x was taken", damaged)
+		}
+		Cut(now).Edits(damaged) // names come from any member
+	}
+}
