@@ -21,11 +21,11 @@ const (
 	largeHeap = 128 << 20
 	// For bulkLasts after most of what was allocated came in large buffers, only bulkGarbage gathers in the ballast's place.
 	bulkLasts, bulkGarbage = 2 * time.Second, 4 << 20
-	// A node with more than largeScan to scan delays payments whenever it collects. While it is busy it aims to collect
+	// A node with more than largeScan to scan starts its collections itself: see [pacer]. While it is busy it aims to collect
 	// only every collectEvery, with at most garbagePerScanned bytes of garbage for each that it scans.
 	largeScan         = 16 << 20
 	collectEvery      = 30 * time.Second
-	garbagePerScanned = 5
+	garbagePerScanned = 3
 	// While it opens one strand after another, it collects as often as this, if that finds a fifth as much garbage as is alive.
 	strandsPerCollection = 100
 	// A node that allocates less than quietBytesPerS for quietAfter gives its spare memory back, if that is
@@ -62,7 +62,7 @@ func TuneForRelay() { tune(func(now, _ heap) int64 { return now.modestGarbage() 
 
 // TuneForNode is TuneForRelay, except that a busy host of many strands takes more memory, and a quiet node gives it back.
 func TuneForNode() {
-	if tune(func(now, last heap) int64 { return now.fit(now.garbageForNode(last), memory.RecentLimit()) }) {
+	if tune(heap.garbageForNode) {
 		returnMemoryWhenQuiet()
 	}
 }
@@ -79,12 +79,16 @@ func tune(garbage func(now, last heap) int64) (tuned bool) {
 		return false
 	}
 	ballast = make([]byte, ballastBytes)
-	p := &pacer{garbage: garbage, collected: readHeap(), setPercent: debug.SetGCPercent}
+	p := &pacer{garbage: garbage, limit: memory.RecentLimit, collected: readHeap(), setPercent: debug.SetGCPercent}
 	looker := task.NewWorker(func() {
 		for p.isLarge() {
-			time.Sleep(lookEvery)
-			if p.look(readHeap()) {
+			time.Sleep(glanceEvery)
+			now := readHeap()
+			if p.look(now) {
 				returner.Kick()
+			}
+			if p.takeDue(now) {
+				runtime.GC()
 			}
 		}
 	})
