@@ -148,7 +148,7 @@ func (m *machine) startSearch(now time.Time) {
 // firstTry asks a bare majority. That will do if nothing has changed, and to a device that has just woken each voter is a handshake.
 func (m *machine) firstTry(now time.Time) {
 	targets, need := council.Devices(m.council), wire.Probe_EXPECTANT
-	m.narrow = !m.insist && len(m.quickest) == council.Majority(m.council) && len(m.quickest) < len(targets) && m.stillQuickest(targets)
+	m.narrow = !m.insist && !m.quickestSleep && len(m.quickest) == council.Majority(m.council) && len(m.quickest) < len(targets) && m.stillQuickest(targets)
 	if m.narrow {
 		targets = m.quickest
 	}

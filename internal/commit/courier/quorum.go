@@ -63,7 +63,9 @@ type quorum struct {
 	provenUntil, progressAt time.Time
 	// quickest is the leader, and the voters that were first to make a majority with it.
 	quickest []ids.Device
-	clocks   clocks
+	// quickestSleep says that one of them is a laptop. If that has shut, a round for them alone would wait for it in vain.
+	quickestSleep bool
+	clocks        clocks
 	// relayAwaitedAt is when an only voter last said that a relay holds it up.
 	relayAwaitedAt time.Time
 }
@@ -168,6 +170,7 @@ func (m *machine) elect(now time.Time) {
 	m.clocks.read(claim.at, claim.GetTimeMs(), claim.GetClockMs())
 	if confirmed > m.confirmed {
 		m.confirmed, m.quickest = confirmed, m.majorityWith(best.leader, confirmed)
+		m.quickestSleep = slices.ContainsFunc(m.quickest, func(d ids.Device) bool { return m.answers[d].GetSleeps() })
 		if took := max(now.Sub(m.timeOf(confirmed)), 1); took < timing.Search {
 			m.window.quickestRound = min(cmp.Or(m.window.quickestRound, took), took)
 			// The proof dates from the arrival of its first part, so that on a slow link it isn't stale before it is whole.

@@ -17,6 +17,9 @@ const (
 	uneven = 2
 	// meteredCost keeps the leader's traffic off a connection that someone pays for by the byte.
 	meteredCost = time.Second
+	// sleepCost keeps the lead off a laptop while another voter will do, since each time that it shuts costs a payment an
+	// election. It is less than Severe, so no payment waits for the move.
+	sleepCost = 150 * time.Millisecond
 )
 
 // clearlySlower is the one comparison by which the lead moves.
@@ -104,6 +107,11 @@ func (r *round) waits(now time.Time, leader, rival int) (leaders, rivals time.Du
 	if l.GetRelayUs() > 0 && v.GetRelayUs() > 0 {
 		leaders += duration(l.GetRelayUs())
 		rivals += duration(v.GetRelayUs())
+	}
+	if l.GetSleeps() && !v.GetSleeps() {
+		leaders += sleepCost
+	} else if v.GetSleeps() && !l.GetSleeps() {
+		rivals += sleepCost
 	}
 	// The leader's transactions would take as long anywhere else, but on a faster processor, or a disk that reads faster.
 	// A rival that has read nothing gets one try, after which it has a figure.

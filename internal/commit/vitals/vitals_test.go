@@ -202,6 +202,7 @@ var ailments = map[string]ailment{
 		}
 	}},
 	"a metered link": {figures: func(_ *node, v *wire.Vitals) { v.Metered = true }},
+	"a lid":          {figures: func(_ *node, v *wire.Vitals) { v.Sleeps = true }},
 }
 
 func TestASlowLeaderIsOutdoneOnceAndASlowFollowerChangesNothing(t *testing.T) {
@@ -247,6 +248,16 @@ func TestAQuietStrandIsJudgedSoonAfterADeviceHasWaited(t *testing.T) {
 	w.sleep(1600 * ms)
 	if w.challenge(w.nodes[1]); w.moves != 1 {
 		t.Error("the lead has not moved")
+	}
+}
+
+func TestLaptopsTakeTheLeadOnlyForMuch(t *testing.T) {
+	for delay, want := range map[time.Duration]int{100 * ms: 0, time.Second: 1} {
+		w := newWorld(3, 1)
+		w.nodes[0].ailment, w.nodes[1].ailment, w.nodes[2].ailment = delayed(delay), ailments["a lid"], ailments["a lid"]
+		if w.commit(400, 9*time.Second); w.moves != want {
+			t.Errorf("%d moves from a leader that is late by %v", w.moves, delay)
+		}
 	}
 }
 

@@ -1190,7 +1190,9 @@ type Standing struct {
 	// From an only voter: its disk is known to be an old one, so that nothing came of that wait.
 	Disowned bool `protobuf:"varint,23,opt,name=disowned,proto3" json:"disowned,omitempty"`
 	// From an only voter: it can't lead, since its relays have failed to witness its disk.
-	Unwitnessed   bool `protobuf:"varint,130,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
+	Unwitnessed bool `protobuf:"varint,130,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
+	// The voter has slept before, as a laptop does, so a device is not to count on it next time.
+	Sleeps        bool `protobuf:"varint,50,opt,name=sleeps,proto3" json:"sleeps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1445,6 +1447,13 @@ func (x *Standing) GetDisowned() bool {
 func (x *Standing) GetUnwitnessed() bool {
 	if x != nil {
 		return x.Unwitnessed
+	}
+	return false
+}
+
+func (x *Standing) GetSleeps() bool {
+	if x != nil {
+		return x.Sleeps
 	}
 	return false
 }
@@ -3567,7 +3576,9 @@ type Vitals struct {
 	RelayPackets uint32 `protobuf:"varint,9,opt,name=relay_packets,json=relayPackets,proto3" json:"relay_packets,omitempty"`
 	RelayLost    uint32 `protobuf:"varint,10,opt,name=relay_lost,json=relayLost,proto3" json:"relay_lost,omitempty"`
 	// How long its disk took over the slower of its latest reads of pages. It is sent only when job_ns is asked for.
-	ReadUs        uint32 `protobuf:"varint,11,opt,name=read_us,json=readUs,proto3" json:"read_us,omitempty"`
+	ReadUs uint32 `protobuf:"varint,11,opt,name=read_us,json=readUs,proto3" json:"read_us,omitempty"`
+	// As in Standing.
+	Sleeps        bool `protobuf:"varint,12,opt,name=sleeps,proto3" json:"sleeps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3677,6 +3688,13 @@ func (x *Vitals) GetReadUs() uint32 {
 		return x.ReadUs
 	}
 	return 0
+}
+
+func (x *Vitals) GetSleeps() bool {
+	if x != nil {
+		return x.Sleeps
+	}
+	return false
 }
 
 // Stamp lets storage members watch one another's disks and clocks.
@@ -5267,7 +5285,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
 	"\tINSISTENT\x10\x02\"\x06\n" +
-	"\x04Busy\"\x9b\b\n" +
+	"\x04Busy\"\xb3\b\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -5307,7 +5325,8 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\fsame_outline\x18\x15 \x01(\bR\vsameOutline\x12!\n" +
 	"\fawaits_relay\x18\x16 \x01(\bR\vawaitsRelay\x12\x1a\n" +
 	"\bdisowned\x18\x17 \x01(\bR\bdisowned\x12!\n" +
-	"\vunwitnessed\x18\x82\x01 \x01(\bR\vunwitnessedB\v\n" +
+	"\vunwitnessed\x18\x82\x01 \x01(\bR\vunwitnessed\x12\x16\n" +
+	"\x06sleeps\x182 \x01(\bR\x06sleepsB\v\n" +
 	"\t_checksumB\n" +
 	"\n" +
 	"\b_follows\"\x8b\x01\n" +
@@ -5523,7 +5542,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x14\n" +
 	"\x05backs\x18\x05 \x01(\bR\x05backs\x12!\n" +
-	"\fneeds_leader\x18\x06 \x01(\bR\vneedsLeader\"\xaa\x02\n" +
+	"\fneeds_leader\x18\x06 \x01(\bR\vneedsLeader\"\xc2\x02\n" +
 	"\x06Vitals\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x06R\x04ping\x12\x18\n" +
 	"\aanswers\x18\x02 \x01(\x06R\aanswers\x12\x17\n" +
@@ -5537,7 +5556,8 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\n" +
 	"relay_lost\x18\n" +
 	" \x01(\rR\trelayLost\x12\x17\n" +
-	"\aread_us\x18\v \x01(\rR\x06readUs\"\xc5\x01\n" +
+	"\aread_us\x18\v \x01(\rR\x06readUs\x12\x16\n" +
+	"\x06sleeps\x18\f \x01(\bR\x06sleeps\"\xc5\x01\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12!\n" +

@@ -212,6 +212,7 @@ func (s *Seat) standingFor(to ids.Device, a asker) *wire.Standing {
 		standing.Applied, standing.RoomPages, standing.DiskPages = state.Index, s.Room(), s.DiskRoom()
 		standing.Level, standing.ReadLevel = uint32(state.Roster.Level), uint32(state.Roster.ReadLevel)
 		standing.RestoredAt = state.Roster.Restores.Latest()
+		standing.Sleeps = s.Device.Sleeps()
 		for _, d := range s.Awaited() {
 			standing.Awaited = append(standing.Awaited, d[:])
 		}

@@ -44,7 +44,7 @@ func (n *monitored) Vitals(withSpeed bool) *wire.Vitals {
 		v.JobNs, v.ReadUs = uint64(n.cores.JobTime(n.spawn)), vitals.Micros(d.Disk.PageReadTook())
 	}
 	relays := d.Network.Relays(ids.Strand{})
-	v.RelayUs, v.Metered = vitals.Micros(n.nearestRelay(relays)), d.Metered.Load()
+	v.RelayUs, v.Metered, v.Sleeps = vitals.Micros(n.nearestRelay(relays)), d.Metered.Load(), d.Sleeps()
 	for _, r := range relays {
 		v.RelayPackets += r.Total.Packets
 		v.RelayLost += r.Total.Lost

@@ -31,3 +31,6 @@ type Device struct {
 
 // MaxRecalls is half of the elections that a node runs at once.
 const MaxRecalls = 16
+
+// Sleeps reports whether the device is likely to vanish unannounced, as a laptop does. A host is taken not to.
+func (d *Device) Sleeps() bool { return d.Quota == nil && d.Witness.HasSlept() }

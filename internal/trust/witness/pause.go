@@ -15,6 +15,8 @@ import (
 const (
 	longPause = rivalTime * 3 / 4
 	tickEvery = rivalTime / 2
+	// A pause of longSleep is no mere stall.
+	longSleep = time.Minute
 )
 
 // pauses counts the times that the node has stood still.
@@ -24,12 +26,18 @@ type pauses struct {
 	// cleared is the count when the mark was last looked for. reading is held meanwhile.
 	count, cleared atomic.Uint64
 	reading        task.LongLock
+	slept          atomic.Bool
 }
 
 // note counts a pause if the last tick is overdue. The monotonic clock stops while a machine sleeps, so both are asked.
 func (p *pauses) note() (paused bool) {
 	last, now := p.ticked.Load(), time.Now()
-	if paused = last != nil && max(now.Sub(*last), now.Round(0).Sub(last.Round(0))) > longPause; paused {
+	if last == nil {
+		return false
+	}
+	length := max(now.Sub(*last), now.Round(0).Sub(last.Round(0)))
+	if paused = length > longPause; paused {
+		p.slept.CompareAndSwap(false, length > longSleep)
 		p.count.Add(1)
 		p.ticked.Store(new(now))
 	}
@@ -47,7 +55,13 @@ func (w *Witness) WatchForPauses(ctx context.Context, awake func(context.Context
 }
 
 // Resumed says that the node has been out of its relays' reach.
-func (w *Witness) Resumed() { w.pauses.count.Add(1) }
+func (w *Witness) Resumed() {
+	w.pauses.count.Add(1)
+	w.pauses.slept.Store(true)
+}
+
+// HasSlept reports whether the node has been suspended in this run, or its machine asleep.
+func (w *Witness) HasSlept() bool { return w.pauses.slept.Load() }
 
 // Alert reports whether the node has looked for a clone's mark since it last stood still.
 func (w *Witness) Alert() bool {
