@@ -13,13 +13,7 @@ import (
 // MayKeepHistory lists the strands, but for those that are known to keep none. It opens none, nor keeps one from being folded.
 func (n *Node) MayKeepHistory() (strands []ids.Strand) {
 	for _, slot := range n.allSlots() {
-		may := true
-		if open := slot.strand.Load(); open != nil {
-			may = open.KeepsHistory()
-		} else if dormant := slot.dormant.Load(); dormant != nil {
-			may = !dormant.LacksHistory
-		}
-		if may {
+		if slot.facts().KeepsHistory() {
 			strands = append(strands, slot.id)
 		}
 	}
@@ -33,7 +27,7 @@ func (n *Node) AskForHistories(ctx context.Context) {
 	for turns, more := make(chan struct{}, atOnce), true; more; more = task.Sleep(ctx, timing.Pursuit) {
 		var renewing sync.WaitGroup
 		for _, slot := range n.allSlots() {
-			if s := slot.strand.Load(); s != nil && s.KeepsNoCopy() && !s.KeepsHistory() && !s.Removed() {
+			if s := slot.live(); s != nil && s.KeepsNoCopy() && !s.KeepsHistory() && !s.Removed() {
 				turns <- struct{}{}
 				renewing.Go(func() {
 					_ = s.RenewOutline(ctx) // the next round asks again

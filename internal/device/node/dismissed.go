@@ -19,7 +19,7 @@ func (n *Node) deleteSpareCopies() {
 	defer retry.Stop()
 	n.onEach(n.dismissed, func() {
 		for _, slot := range n.allSlots() {
-			if s := slot.strand.Load(); s != nil && s.Spare() && worthKeeping(s) == nil {
+			if s := slot.live(); s != nil && s.Spare() && worthKeeping(s) == nil {
 				if n.deleteDismissed(s); !n.hasForgotten(s) {
 					retry.Reset(timing.OutageRetry) // the disk may have been too full, and a removed strand soon stops signalling
 				}
@@ -47,7 +47,7 @@ func (n *Node) onEach(signals <-chan struct{}, act func()) {
 // forgetDismissed wakes no other strand, since anyone whom the host refuses can have it called.
 func (n *Node) forgetDismissed(chosen func(ids.Strand) bool) {
 	for _, held := range n.heldStrands() {
-		s := held.strand.Load()
+		s := held.live()
 		if s == nil && held.membership.GetRemoved() {
 			s, _ = n.open(held.slot) // which has logged a failure
 		}

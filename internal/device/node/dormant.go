@@ -23,7 +23,7 @@ func (n *Node) openSlots() (open []*slot) {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	for _, s := range n.slots {
-		if s.strand.Load() != nil {
+		if s.live() != nil {
 			open = append(open, s)
 		}
 	}
@@ -33,7 +33,7 @@ func (n *Node) openSlots() (open []*slot) {
 // Settle has the open strands begin the checkpoints that they have put off, one after another. It is for measuring those.
 func (n *Node) Settle(ctx context.Context) {
 	for _, slot := range n.openSlots() {
-		if s := slot.strand.Load(); s != nil && task.Sleep(ctx, sweepPause) {
+		if s := slot.live(); s != nil && task.Sleep(ctx, sweepPause) {
 			s.Settle()
 		}
 	}
@@ -71,36 +71,32 @@ func (c *Config) keptOpen() int {
 }
 
 func (n *Node) foldIfIdle(s *slot) bool {
-	if !s.opening.TryLock() {
+	if !s.moving.TryLock() {
 		return false
 	}
-	defer s.opening.Unlock()
-	open := s.strand.Load()
-	if open == nil || s.closed || s.failing.Load() || !open.Lapsed(foldAfter) {
+	defer s.moving.Unlock()
+	was := s.life.Load()
+	if was.phase != phaseOpen || !was.strand.Lapsed(foldAfter) {
 		return false
 	}
-	s.closingSince.Store(new(time.Now()))
-	defer s.closingSince.Store(nil)
-	dormant := open.Fold(func(upTo uint64) {
+	summary := was.strand.Summarize()
+	n.noteMembership(s, was.strand)
+	s.become(life{phase: phaseClosing, summary: summary, closingSince: time.Now()})
+	dormant := was.strand.Fold(func(upTo uint64) {
 		n.spawn(func() {
 			if open, err := n.open(s); err == nil {
 				open.Shed(upTo)
 			}
 		})
 	})
-	n.mu.Lock()
-	s.membership = open.Membership()
-	n.mu.Unlock()
-	s.dormant.Store(&dormant)
-	s.strand.Store(nil)
+	n.noteMembership(s, was.strand)
+	s.become(life{phase: phaseClosed, summary: summary, dormant: &dormant})
 	s.inbox.shrink()
 	return true
 }
 
-// takeDormant returns what has been kept of a slot's strand, which can be used only once.
-func (s *slot) takeDormant() (d strand.Dormant, folded bool) {
-	if kept := s.dormant.Swap(nil); kept != nil {
-		return *kept, true
-	}
-	return d, false
+func (n *Node) noteMembership(s *slot, of *strand.Strand) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	s.membership = of.Membership()
 }

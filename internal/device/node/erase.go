@@ -106,7 +106,7 @@ func (n *Node) readyToErase(s *strand.Strand, e erasure) error {
 }
 
 func (n *Node) checkErasable(s *strand.Strand, e erasure) error {
-	if slot := n.slotOf(s.ID()); slot == nil || slot.strand.Load() != s {
+	if slot := n.slotOf(s.ID()); slot == nil || slot.live() != s {
 		return strand.ErrClosed
 	}
 	return erasure{dropsUnsaved: e.dropsUnsaved}.check(s)
@@ -115,7 +115,7 @@ func (n *Node) checkErasable(s *strand.Strand, e erasure) error {
 // erase deletes a strand's replica, or changes nothing. The caller holds n.changing.
 func (n *Node) erase(s *strand.Strand, e erasure) error {
 	slot := n.slotOf(s.ID())
-	if slot == nil || slot.strand.Load() != s || n.ctx.Err() != nil {
+	if slot == nil || slot.live() != s || n.ctx.Err() != nil {
 		return strand.ErrClosed // and whatever has taken its place is not the caller's to delete
 	}
 	if err := e.check(s); err != nil {
@@ -134,7 +134,9 @@ func (n *Node) erase(s *strand.Strand, e erasure) error {
 			}
 			err = n.commitErasure(slot.id, e, next)
 		}
-		slot.closed = slot.closed || err == nil
+		if err == nil {
+			slot.become(life{phase: phaseEnded})
+		}
 		return err
 	})
 	if err != nil {
@@ -181,9 +183,9 @@ func (n *Node) eraseUnopened(id ids.Strand, prepare func(last *wire.Membership) 
 	if slot == nil || n.ctx.Err() != nil {
 		return strand.ErrClosed
 	}
-	slot.opening.Lock()
+	slot.moving.Lock()
 	err := errOpenedSince
-	if slot.strand.Load() == nil {
+	if slot.live() == nil {
 		err = prepare(slot.membership)
 	}
 	if err == nil {
@@ -192,9 +194,11 @@ func (n *Node) eraseUnopened(id ids.Strand, prepare func(last *wire.Membership) 
 			next.Council = council.Renumbered(voters, voters.GetNumber())
 		}
 		err = n.commitErasure(id, erasure{}, next)
-		slot.closed = slot.closed || err == nil
 	}
-	if slot.opening.Unlock(); err != nil {
+	if err == nil && slot.life.Load().phase != phaseEnded {
+		slot.become(life{phase: phaseEnded})
+	}
+	if slot.moving.Unlock(); err != nil {
 		return err
 	}
 	n.device.Network.DropCircle(id)

@@ -39,12 +39,3 @@ func (n *Node) evictOrphan(s *strand.Strand) error {
 	}
 	return n.barAndForget(s, erasure{next: forgotten})
 }
-
-// isOrphaned doesn't open the strand.
-func (s *slot) isOrphaned() bool {
-	if open := s.strand.Load(); open != nil {
-		return open.Orphaned()
-	}
-	dormant := s.dormant.Load()
-	return dormant != nil && dormant.Orphaned
-}

@@ -106,7 +106,7 @@ func (n *Node) registerGauges(r prometheus.Registerer) {
 	}
 	gauge("leaderless_strands", "Strands in which this device votes, and which had no leader when one was last looked for.", func() (count int64) {
 		for _, slot := range n.openSlots() { // no dormant strand is
-			if s := slot.strand.Load(); s != nil && s.Leaderless() {
+			if s := slot.live(); s != nil && s.Leaderless() {
 				count++
 			}
 		}

@@ -89,7 +89,7 @@ func (n *Node) AbsentFellows(ctx context.Context) Absences {
 // storedStrands lists those of which this node is a voter.
 func (n *Node) storedStrands() []heldStrand {
 	return slices.DeleteFunc(n.heldStrands(), func(s heldStrand) bool {
-		return s.membership.GetRemoved() || !slices.Contains(s.voters(), n.Device()) || n.failureToOpen(s.slot) != nil || s.isOrphaned()
+		return s.membership.GetRemoved() || !slices.Contains(s.voters(), n.Device()) || n.failureToOpen(s.slot) != nil || s.facts().Orphaned()
 	})
 }
 
@@ -121,15 +121,14 @@ func (n *Node) healthSince(ctx context.Context, since time.Time, sought int) (He
 
 // turnoutOf opens no dormant strand. This device could vote in it, and still can unless the whole disk is in trouble.
 func (n *Node) turnoutOf(s heldStrand, absent []ids.Device) strand.Turnout {
-	if open := s.strand.Load(); open != nil && s.opening.TryLock() { // so it is not being folded
-		defer s.opening.Unlock()
-		return open.Turnout(absent)
+	if open := s.live(); open != nil {
+		if turnout := open.Turnout(absent); s.live() == open { // or it may have seen it being folded
+			return turnout
+		}
 	}
 	disk := n.device.Disk
 	turnout := strand.TurnoutOf(s.voters(), absent, n.Device(), !disk.Full() && !disk.Failing())
-	if dormant := s.dormant.Load(); dormant != nil {
-		turnout.Unseated = dormant.Unseated
-	}
+	turnout.Unseated = s.facts().LacksUnseated()
 	return turnout
 }
 

@@ -275,7 +275,7 @@ func (n *Node) Reopen(s *strand.Strand) error {
 	if slot == nil {
 		return strand.ErrClosed
 	}
-	if slot.strand.Load() == s {
+	if slot.live() == s {
 		_ = n.closeSlot(slot, func() error { return nil })
 	}
 	_, err := n.open(slot)

@@ -76,7 +76,7 @@ func (n *Node) vacate(holder *slot) error {
 	if holder == nil || !holder.provisional {
 		return nil
 	}
-	s := holder.strand.Load()
+	s := holder.live()
 	if s == nil || s.Admission().Joined() {
 		return nil
 	}

@@ -415,7 +415,7 @@ func (n *Node) close() error {
 func (n *Node) handOver() {
 	resigned := false
 	for _, slot := range n.allSlots() {
-		if s := slot.strand.Load(); s != nil && n.ctx.Err() == nil {
+		if s := slot.live(); s != nil && n.ctx.Err() == nil {
 			resigned = s.Resign() || resigned
 		}
 	}

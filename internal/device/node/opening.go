@@ -27,7 +27,7 @@ func (n *Node) AwaitOpen(ctx context.Context, name string) error {
 // AwaitAllOpen is [Node.AwaitOpen] for [Node.Strands] or, without the dormant strands, for [Node.Unopened].
 func (n *Node) AwaitAllOpen(ctx context.Context, dormantToo bool) error {
 	for _, s := range n.allSlots() {
-		if !dormantToo && (s.strand.Load() != nil || s.dormant.Load() != nil) {
+		if !dormantToo && s.life.Load().isLoaded() {
 			continue
 		}
 		if err := n.awaitOpen(ctx, s); err != nil {
@@ -38,7 +38,7 @@ func (n *Node) AwaitAllOpen(ctx context.Context, dormantToo bool) error {
 }
 
 func (n *Node) awaitOpen(ctx context.Context, s *slot) error {
-	if open := s.strand.Load(); open != nil && open.Use() {
+	if open := s.live(); open != nil && open.Use() {
 		return nil
 	}
 	waiting, cancel := context.WithTimeout(ctx, timing.Pursuit)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"log/slog"
 	"testing"
-	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -22,24 +21,14 @@ var errFailed error = failure.New(failure.Internal, "the strand has failed on th
 func (n *Node) panicked(id ids.Strand, cause error) {
 	s := n.slotOf(id)
 	if s != nil {
-		if open := s.strand.Load(); open != nil {
+		if open := s.live(); open != nil {
 			open.Freeze() // the task may have been its inbox's, which outlives it
 		}
 	}
 	n.loggerFor(cause).Error("a strand has failed, and will be opened again", "strand", id, "cause", cause)
-	if s == nil || s.failing.Swap(true) {
-		return
+	if s != nil {
+		n.spawn(func() { _ = n.closeSlot(s, func() error { n.fail(s, cause); return nil }) }) // unless it has ended
 	}
-	n.spawn(func() {
-		err := n.closeSlot(s, func() error {
-			s.err, s.failedAt = cause, time.Now()
-			s.failing.Store(false)
-			return nil
-		})
-		if err == nil {
-			n.keepOpening(s)
-		}
-	})
 }
 
 // loggerFor adds the stack of a failure that is a panic.

@@ -20,7 +20,7 @@ func (n *Node) newTender() *placement.Tender {
 		Device: n.device, Relays: n.config.Relays, Guests: n.guestsOf, Enlist: n.enlistForPool,
 		Strand: n.StrandByID,
 		HasUnopened: func() bool {
-			return slices.ContainsFunc(n.allSlots(), func(s *slot) bool { return s.retrying.Load() })
+			return slices.ContainsFunc(n.allSlots(), func(s *slot) bool { return !s.life.Load().failingSince.IsZero() })
 		},
 		Absences: func(ctx context.Context) map[ids.Strand][]ids.Device { return n.AbsentFellows(ctx) },
 		Save:     func(address string) error { return n.record([]byte{poolKey}, []byte(address)) },
@@ -36,19 +36,9 @@ func (n *Node) newTender() *placement.Tender {
 	})
 }
 
-// asGuest doesn't open the strand, or keep it from being folded.
-func (s *slot) asGuest() pool.Guest {
-	if open := s.strand.Load(); open != nil {
-		return open.AsGuest()
-	} else if dormant := s.dormant.Load(); dormant != nil && dormant.Guest != nil {
-		return *dormant.Guest
-	}
-	return pool.Guest{}
-}
-
 func (n *Node) guestsOf(id ids.Strand) (guests []pool.Guest) {
 	for _, s := range n.allSlots() {
-		if g := s.asGuest(); g.Pool == id {
+		if g := s.facts().AsGuest(); g.Pool == id {
 			guests = append(guests, g)
 		}
 	}
@@ -60,8 +50,9 @@ func (n *Node) guestsOf(id ids.Strand) (guests []pool.Guest) {
 func (n *Node) SortGuests(id ids.Strand) (pooled int, others []string) {
 	for _, held := range n.heldStrands() {
 		broken := n.failureToOpen(held.slot) != nil
-		g, open, dormant := held.asGuest(), held.strand.Load(), held.dormant.Load()
-		isGuest := !n.recordedCreator(held.id).IsZero() || open != nil && open.Hosted() || dormant != nil && dormant.Hosted
+		life := held.life.Load()
+		g, open := life.facts().AsGuest(), life.strand
+		isGuest := !n.recordedCreator(held.id).IsZero() || life.facts().Hosted()
 		switch {
 		case held.id == id:
 			if own, err := n.open(held.slot); err != nil || placement.Stores(own, n.device.Self) {
@@ -73,7 +64,7 @@ func (n *Node) SortGuests(id ids.Strand) (pooled int, others []string) {
 			}
 		case g.Pool == id && slices.Contains(slices.Concat(g.Voting, g.Joining, g.Leaving), n.device.Self):
 			pooled++
-		case !broken && dormant == nil && (open == nil || !open.HasCopy() && !open.KeepsNoCopy() && (isGuest || open.Admission().Joined())):
+		case !broken && !life.isFolded() && (open == nil || !open.HasCopy() && !open.KeepsNoCopy() && (isGuest || open.Admission().Joined())):
 			pooled++ // only its copy will tell whose it is
 		case isGuest:
 			others = append(others, held.membership.GetName())

@@ -10,7 +10,7 @@ func (n *Node) Replacing() (strands []*strand.Strand, more <-chan struct{}) {
 		n.mu.RLock()
 		m := slot.membership
 		n.mu.RUnlock()
-		if m.GetReplacing() == "" && slot.strand.Load() == nil { // it needn't be opened
+		if m.GetReplacing() == "" && slot.live() == nil { // it needn't be opened
 			continue
 		}
 		if s, err := n.open(slot); err == nil && s.Membership().GetReplacing() != "" && !s.Removed() {

@@ -20,7 +20,7 @@ import (
 // reopenAfter is how long a strand that could not be opened stays closed.
 const reopenAfter = time.Second
 
-// slot holds a strand, which is opened when first needed.
+// slot is the one owner of a strand, which is opened when first needed.
 type slot struct {
 	id         ids.Strand
 	membership *wire.Membership // as it was when the strand was last not open
@@ -28,24 +28,30 @@ type slot struct {
 	// provisional says that the name is a link's, and that the call which brought that has yet to return. Node.naming guards it.
 	provisional bool
 
-	strand  atomic.Pointer[strand.Strand]
-	opening task.LongLock
-	// dormant is nil unless the strand has been folded. It changes under opening.
-	dormant atomic.Pointer[strand.Dormant]
-	// closingSince is set while the strand is being closed, and then erased or opened again.
-	closingSince atomic.Pointer[time.Time]
-	// These are guarded by opening.
-	err      error
-	failedAt time.Time
-	closed   bool
-
-	// failing is set from a panic until the strand has been closed.
-	retrying, failing atomic.Bool
+	life atomic.Pointer[life]
+	// moving is held to change the life, and for as long as that is opening or closing.
+	moving task.LongLock
 }
 
 func newSlot(id ids.Strand, m *wire.Membership) *slot {
-	return &slot{id: id, membership: m, opening: task.NewLongLock()}
+	s := &slot{id: id, membership: m, moving: task.NewLongLock()}
+	s.life.Store(&life{phase: phaseClosed})
+	return s
 }
+
+// become is the only way for a life to change. The caller holds s.moving.
+func (s *slot) become(next life) {
+	if err := s.life.Load().check(&next); err != nil {
+		panic(err)
+	}
+	s.life.Store(&next)
+}
+
+// live returns the strand if it is open, and doesn't keep it from being folded.
+func (s *slot) live() *strand.Strand { return s.life.Load().strand }
+
+// facts is [life.facts].
+func (s *slot) facts() strand.Facts { return s.life.Load().facts() }
 
 // heldStrand is a slot, with the latest membership.
 type heldStrand struct {
@@ -55,7 +61,7 @@ type heldStrand struct {
 
 // voters asks an open strand, whose membership is saved only some time after they change.
 func (s heldStrand) voters() []ids.Device {
-	if open := s.strand.Load(); open != nil {
+	if open := s.live(); open != nil {
 		return open.Voters()
 	}
 	return council.Devices(s.membership.GetCouncil())
@@ -64,7 +70,7 @@ func (s heldStrand) voters() []ids.Device {
 // heldStrands lists all strands by name. Unlike [Node.Strands] it opens none, and keeps none from being folded.
 func (n *Node) heldStrands() (held []heldStrand) {
 	for _, slot := range n.allSlots() {
-		open := slot.strand.Load()
+		open := slot.live()
 		n.mu.RLock()
 		m := slot.membership
 		n.mu.RUnlock()
@@ -78,7 +84,7 @@ func (n *Node) heldStrands() (held []heldStrand) {
 
 // failureToOpen tries to open a strand, unless that is open or dormant.
 func (n *Node) failureToOpen(s *slot) (err error) {
-	if s.strand.Load() == nil && s.dormant.Load() == nil {
+	if !s.life.Load().isLoaded() {
 		_, err = n.open(s)
 	}
 	return err
@@ -86,74 +92,77 @@ func (n *Node) failureToOpen(s *slot) (err error) {
 
 // open returns a slot's strand. A failure, such as a lack of file descriptors, lasts only until a later call succeeds.
 func (n *Node) open(s *slot) (*strand.Strand, error) {
-	if open := s.strand.Load(); open != nil && open.Use() {
+	if open := s.live(); open != nil && open.Use() {
 		return open, nil
 	}
 	n.device.Network.Loop().Detach(s.id)
 	if err := n.lockToOpen(s); err != nil {
 		return nil, err
 	}
-	defer s.opening.Unlock()
-	defer s.closingSince.Store(nil)
-	switch open := s.strand.Load(); {
-	case open != nil:
-		open.Use()
-		return open, nil
-	case s.closed:
+	defer s.moving.Unlock()
+	was := s.life.Load()
+	switch {
+	case was.strand != nil:
+		was.strand.Use()
+		return was.strand, nil
+	case was.phase == phaseEnded:
 		return nil, strand.ErrClosed
-	case s.err != nil && time.Since(s.failedAt) < reopenAfter:
-		return nil, s.err
+	case was.phase == phaseFailed && time.Since(was.failedAt) < reopenAfter:
+		return nil, was.cause
 	}
+	s.become(life{phase: phaseOpening, summary: was.summary, closingSince: was.closingSince, failingSince: was.failingSince})
 	var open *strand.Strand
-	var err error
-	dormant, folded := s.takeDormant()
-	if !folded {
-		err = n.finishErasure(s.id)
-	}
-	if err == nil {
-		// An entry that made the strand panic is replayed here.
-		err = task.Guard(func() (err error) {
-			open, err = strand.Open(n.device, s.id, s.membership, dormant, func() { n.spawn(func() { n.readmit(s) }) })
-			return err
-		})
-	}
+	err := task.Guard(func() (err error) { // an entry that made the strand panic is replayed here
+		open, err = n.load(s, was.dormant)
+		return err
+	})
 	if err != nil {
-		s.err, s.failedAt = err, time.Now()
 		n.loggerFor(err).Error("a strand could not be opened, and will be tried again", "strand", s.membership.GetName(), "error", err)
-		n.keepOpening(s)
+		n.fail(s, err)
 		return nil, err
 	}
 	n.device.Disk.Own()
-	s.strand.Store(open)
+	s.become(life{phase: phaseOpen, strand: open})
 	n.folder.Kick()
 	open.Reconsider() // news of the disk may have come while it was opening
-	if !folded {
+	if was.dormant == nil {
 		collector.StrandOpened()
 		open.Start()
 	}
 	return open, nil
 }
 
-// keepOpening tries again in the background, since no call or message may come for a strand that has writes to send.
-func (n *Node) keepOpening(s *slot) {
-	if s.retrying.Swap(true) {
+func (n *Node) load(s *slot, dormant *strand.Dormant) (*strand.Strand, error) {
+	if dormant == nil {
+		if err := n.finishErasure(s.id); err != nil {
+			return nil, err
+		}
+		dormant = new(strand.Dormant)
+	}
+	return strand.Open(n.device, s.id, s.membership, *dormant, func() { n.spawn(func() { n.readmit(s) }) })
+}
+
+// fail has a strand tried again in the background, since no call or message may come for one that has writes to send.
+// The caller holds s.moving.
+func (n *Node) fail(s *slot, cause error) {
+	was := s.life.Load()
+	now := was.failed(cause)
+	if s.become(now); !was.failingSince.IsZero() {
 		return
 	}
 	n.spawn(func() {
-		defer s.retrying.Store(false)
-		for tries := 1; task.Sleep(n.ctx, task.Backoff(tries, reopenAfter, timing.OutageRetry)) && n.slotOf(s.id) == s; tries++ {
-			if _, err := n.open(s); err == nil {
-				return
-			}
+		stillFails := func() bool { return s.life.Load().failingSince.Equal(now.failingSince) }
+		for tries := 1; stillFails() && task.Sleep(n.ctx, task.Backoff(tries, reopenAfter, timing.OutageRetry)); tries++ {
+			_, _ = n.open(s) // which logs a failure
 		}
 	})
 }
 
-// lockToOpen takes s.opening, unless the disk is holding up the strand's closing. Whatever lists the strands would wait too.
+// lockToOpen takes s.moving, unless the disk is holding up the strand's closing. Whatever lists the strands would wait too.
 func (n *Node) lockToOpen(s *slot) error {
-	for locked := s.opening.TryLock(); !locked; locked = s.opening.LockWithin(timing.FirstRetry) {
-		if since := s.closingSince.Load(); since != nil {
-			if took := time.Since(*since); min(took, n.device.Disk.Stalled()) > time.Second || took > timing.Patience {
+	for locked := s.moving.TryLock(); !locked; locked = s.moving.LockWithin(timing.FirstRetry) {
+		if since := s.life.Load().closingSince; !since.IsZero() {
+			if took := time.Since(since); min(took, n.device.Disk.Stalled()) > time.Second || took > timing.Patience {
 				return errClosing
 			}
 		}
@@ -163,43 +172,52 @@ func (n *Node) lockToOpen(s *slot) error {
 
 var errClosing = failure.New(failure.Overloaded, "the strand is being deleted or reopened, and this device's disk is full or slow; try again")
 
-// closeSlot closes a slot's strand, and calls meanwhile before anything can open it again.
+// closeSlot closes a slot's strand, and calls meanwhile before anything can open it again. That may end it, or have it fail.
 func (n *Node) closeSlot(s *slot, meanwhile func() error) error {
-	s.opening.Lock()
-	defer s.opening.Unlock()
-	if s.closed { // the node is closing it
+	s.moving.Lock()
+	defer s.moving.Unlock()
+	was := s.life.Load()
+	if was.phase == phaseEnded {
 		return strand.ErrClosed
 	}
-	s.closingSince.Store(new(time.Now()))
-	s.dormant.Store(nil)
-	if open := s.strand.Swap(nil); open != nil {
-		_ = open.Close() // the log makes up for its last checkpoint
+	closing := life{phase: phaseClosing, closingSince: time.Now(), failingSince: was.failingSince}
+	if s.become(closing); was.strand != nil {
+		_ = was.strand.Close() // the log makes up for its last checkpoint
 		n.mu.Lock()
-		s.membership = proto.CloneOf(open.Membership())
+		s.membership = proto.CloneOf(was.strand.Membership())
 		n.mu.Unlock()
 	}
+	defer func() {
+		if closing.phase = phaseClosed; s.life.Load().phase == phaseClosing {
+			s.become(closing)
+		}
+	}()
 	return meanwhile()
 }
 
 // shut keeps a slot from opening, and returns its strand if it already has.
 func (s *slot) shut() *strand.Strand {
-	s.opening.Lock()
-	defer s.opening.Unlock()
-	s.closed = true
-	return s.strand.Load()
+	s.moving.Lock()
+	defer s.moving.Unlock()
+	if was := s.life.Load(); was.phase != phaseEnded {
+		s.become(life{phase: phaseEnded, strand: was.strand, summary: was.summary})
+	}
+	return s.live()
 }
 
 // reconsider tells the strands that have been opened that there is news of the node's disk.
 func (n *Node) reconsider() {
 	n.spawn(func() {
-		slots := n.allSlots()
-		for _, slot := range slots {
-			if s := slot.strand.Load(); s != nil && s.Use() {
-				s.Reconsider()
+		var folded []*slot
+		for _, slot := range n.allSlots() {
+			if l := slot.life.Load(); l.strand != nil && l.strand.Use() {
+				l.strand.Reconsider()
+			} else if l.isLoaded() {
+				folded = append(folded, slot)
 			}
 		}
-		for _, slot := range slots {
-			if s := slot.strand.Load(); (s != nil && !s.Use() || slot.dormant.Load() != nil) && task.Sleep(n.ctx, sweepPause) {
+		for _, slot := range folded {
+			if task.Sleep(n.ctx, sweepPause) {
 				_, _ = n.open(slot) // which has it reconsider, or logs a failure
 			}
 		}

@@ -6,8 +6,6 @@ import (
 	"github.com/strandline/strandline/internal/roles/voting"
 	"github.com/strandline/strandline/internal/strands/discovery"
 	"github.com/strandline/strandline/internal/transactions/txn"
-	"github.com/strandline/strandline/internal/trust/pool"
-	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // A host's idle strands would take most of its memory, and most of each collection. So it folds them: it closes each, and keeps
@@ -20,14 +18,6 @@ type Dormant struct {
 	presence  discovery.Dormant
 	source    *feed.Dormant
 	submitter txn.Dormant
-	// Guest, unless nil, lets a pool see whether the strand needs a move. To stay small it bars only hosts.
-	Guest *pool.Guest
-	// These are what the strand's methods of the same names said.
-	Hosted, Orphaned, HasLoneHost bool
-	// Unseated is [Turnout.Unseated].
-	Unseated bool
-	// LacksHistory spares the strand being opened by a feed of all that keep one.
-	LacksHistory bool
 }
 
 // These are the values of [Strand.unused] that count no calls of Lapsed. Once it is folding it never changes.
@@ -59,18 +49,12 @@ func (s *Strand) Lapsed(intervals int32) bool {
 func (s *Strand) isQuiet() bool {
 	l := s.local
 	awaited, hasWrites := l.Replica.Advanced().Awaited(), !s.submitter.Outbox.Idle()
-	return !awaited && !hasWrites && l.Replica.Idle() && s.seat.Idle() && s.canVote() && !l.Working() && !l.Removed() && !l.Granting() && l.Courier.Idle() &&
+	return !l.Ended() && !awaited && !hasWrites && l.Replica.Idle() && s.seat.Idle() && s.canVote() && !l.Working() && !l.Removed() && !l.Granting() && l.Courier.Idle() &&
 		s.source.Idle() && s.transactions.Idle() && !s.circle.presence.IsLost() && s.Advice() == ""
 }
 
 // Fold closes a strand that has Lapsed. Until it is opened again, shed takes the place of [Strand.Shed], and must not block.
 func (s *Strand) Fold(shed func(upTo uint64)) (d Dormant) {
-	if g := s.asGuest(func(d roster.Device) bool { return d.Host }); g.ID == s.ID() {
-		d.Guest = new(g)
-	}
-	d.LacksHistory = !s.KeepsHistory()
-	d.Hosted, d.Orphaned, d.Unseated = s.Hosted(), s.Orphaned(), s.lacksUnseated()
-	d.HasLoneHost = s.HasLoneHost()
 	d.source = s.source.Fold()
 	d.seat = s.seat.Fold(func() { _ = s.Close() }) // it has no checkpoint to make
 	d.replica, d.presence, d.submitter = s.local.Replica.Fold(shed), s.circle.presence.Fold(), s.submitter.Fold()

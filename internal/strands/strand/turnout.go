@@ -26,13 +26,13 @@ func (s *Strand) Voters() []ids.Device { return council.Devices(s.local.Courier.
 // Turnout takes the other voters to be present, unless they are listed. It sends nothing.
 func (s *Strand) Turnout(absent []ids.Device) Turnout {
 	t := TurnoutOf(s.Voters(), absent, s.local.Device.Self, s.canVote())
-	t.Unseated = s.lacksUnseated()
+	t.Unseated = s.LacksUnseated()
 	return t
 }
 
-// lacksUnseated reports whether the last change of voters has taken the seat of a device that is to have one, and with
+// LacksUnseated reports whether the last change of voters has taken the seat of a device that is to have one, and with
 // it a failure that the strand could stand.
-func (s *Strand) lacksUnseated() bool {
+func (s *Strand) LacksUnseated() bool {
 	state := s.local.Replica.State()
 	chain := state.Config.GetCouncils()
 	if len(chain) < 2 || state.Roster == nil || len(state.Council().GetDevices())%2 == 1 {

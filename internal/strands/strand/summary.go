@@ -1,0 +1,54 @@
+package strand
+
+import (
+	"github.com/strandline/strandline/internal/trust/pool"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// Facts is what a node asks of all its strands, open or not. [Strand] describes each method.
+type Facts interface {
+	AsGuest() pool.Guest
+	Hosted() bool
+	Orphaned() bool
+	HasLoneHost() bool
+	LacksUnseated() bool
+	KeepsHistory() bool
+}
+
+// Summary is the [Facts] of a strand that is not open. The zero value is that of one of which nothing is known.
+type Summary struct {
+	guest                                                 *pool.Guest
+	hosted, orphaned, hasLoneHost, unseated, lacksHistory bool
+}
+
+// Summarize returns the strand's facts as they stand. To stay small, its guest bars only hosts.
+func (s *Strand) Summarize() *Summary {
+	summary := &Summary{nil, s.Hosted(), s.Orphaned(), s.HasLoneHost(), s.LacksUnseated(), !s.KeepsHistory()}
+	if g := s.asGuest(func(d roster.Device) bool { return d.Host }); g.ID == s.ID() {
+		summary.guest = &g
+	}
+	return summary
+}
+
+// AsGuest implements [Facts].
+func (s *Summary) AsGuest() (g pool.Guest) {
+	if s.guest != nil {
+		g = *s.guest
+	}
+	return g
+}
+
+// Hosted implements [Facts].
+func (s *Summary) Hosted() bool { return s.hosted }
+
+// Orphaned implements [Facts].
+func (s *Summary) Orphaned() bool { return s.orphaned }
+
+// HasLoneHost implements [Facts].
+func (s *Summary) HasLoneHost() bool { return s.hasLoneHost }
+
+// LacksUnseated implements [Facts].
+func (s *Summary) LacksUnseated() bool { return s.unseated }
+
+// KeepsHistory implements [Facts].
+func (s *Summary) KeepsHistory() bool { return !s.lacksHistory }
