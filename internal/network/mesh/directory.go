@@ -35,6 +35,8 @@ type circle struct {
 	peers, stores, unproven []ids.Device
 	storage, lost, former   bool
 	awaitsCalls             bool
+	// only is the ties of every device that is in no other circle. Most of a host's members are, and so need no memory of their own.
+	only []tie
 }
 
 // tie lists the circles of one pool that hold a device. It counts those that this device stores, and those that are lost.
@@ -113,7 +115,7 @@ func (d *directory) set(strand ids.Strand, c *link.Circle) (rehome bool) {
 	old, existed := d.circles[strand]
 	delete(d.circles, strand)
 	if c != nil {
-		fresh := &circle{d.pool(c.Relays), slices.Clone(c.Peers), slices.Clone(c.Stores), slices.Clone(c.Unproven), c.Storage, c.Lost, c.Former, c.AwaitsCalls}
+		fresh := &circle{d.pool(c.Relays), slices.Clone(c.Peers), slices.Clone(c.Stores), slices.Clone(c.Unproven), c.Storage, c.Lost, c.Former, c.AwaitsCalls, nil}
 		if existed && old.differsOnlyInPeers(fresh) {
 			d.circles[strand] = old
 			d.replacePeers(old, fresh.peers)
@@ -127,7 +129,7 @@ func (d *directory) set(strand ids.Strand, c *link.Circle) (rehome bool) {
 
 func (c *circle) differsOnlyInPeers(from *circle) bool {
 	rest := *from
-	rest.peers = c.peers // DeepEqual doesn't walk a slice that both have
+	rest.peers, rest.only = c.peers, c.only // DeepEqual doesn't walk a slice that both have
 	return c.pool == from.pool && reflect.DeepEqual(c, &rest)
 }
 
@@ -172,32 +174,45 @@ func (d *directory) count(c *circle, change int) (rehome bool) {
 
 // tie adds devices to a circle's ties, or takes them away.
 func (d *directory) tie(c *circle, devices []ids.Device, change int) {
-	p := c.pool
+	if c.only == nil {
+		c.only = c.tied(nil, 1)
+	}
 	for _, device := range devices {
 		ties := d.ties[device]
-		i := slices.IndexFunc(ties, func(t tie) bool { return t.pool == p })
-		if i < 0 {
-			i, ties = len(ties), append(ties, tie{pool: p})
+		if len(ties) == 0 {
+			d.ties[device] = c.only
+			continue
+		} else if len(ties) == 1 && len(ties[0].circles) == 1 { // they may be shared
+			ties = ties[0].circles[0].tied(nil, 1)
 		}
-		if change > 0 {
-			ties[i].circles = append(ties[i].circles, c)
-		} else {
-			place := slices.Index(ties[i].circles, c)
-			ties[i].circles = slices.Delete(ties[i].circles, place, place+1)
-		}
-		if c.storage {
-			ties[i].storing += int32(change)
-		}
-		if c.lost {
-			ties[i].lost += int32(change)
-		}
-		if len(ties[i].circles) == 0 {
-			ties = slices.Delete(ties, i, i+1)
-		}
-		if d.ties[device] = ties; len(ties) == 0 {
+		if d.ties[device] = c.tied(ties, change); len(d.ties[device]) == 0 {
 			delete(d.ties, device)
 		}
 	}
+}
+
+// tied adds the circle to a device's ties, or takes it away, in place.
+func (c *circle) tied(ties []tie, change int) []tie {
+	i := slices.IndexFunc(ties, func(t tie) bool { return t.pool == c.pool })
+	if i < 0 {
+		i, ties = len(ties), append(ties, tie{pool: c.pool})
+	}
+	if change > 0 {
+		ties[i].circles = append(ties[i].circles, c)
+	} else {
+		place := slices.Index(ties[i].circles, c)
+		ties[i].circles = slices.Delete(ties[i].circles, place, place+1)
+	}
+	if c.storage {
+		ties[i].storing += int32(change)
+	}
+	if c.lost {
+		ties[i].lost += int32(change)
+	}
+	if len(ties[i].circles) == 0 {
+		return slices.Delete(ties, i, i+1)
+	}
+	return ties
 }
 
 // uses is all that decides the pool's [relayconn.Need].
