@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -204,17 +205,23 @@ func (p *Pages) Rest() {
 	}
 }
 
-// Linger is Rest, except that the pages from [Snapshot.ReadAndKeep] stay. It returns their size.
+// Linger is Rest, except that the pages from [Snapshot.ReadAndKeep] stay, unless they have been changed since. It returns their size.
 func (p *Pages) Linger() (bytes int) {
 	p.mu.Lock()
-	t := p.head.view.Load().table
+	v := p.head.view.Load()
 	p.mu.Unlock()
-	kept := t.kept.Load()
+	kept := v.table.kept.Load()
 	if p.Rest(); kept == nil {
 		return 0
 	}
-	t.kept.Store(kept)
-	return kept.size * pages.Size
+	var current recent
+	kept.root.each(func(n uint32, page *pages.Page) {
+		if v.recent.get(n) == nil {
+			current = current.with(n, page, math.MaxUint64) // a version that no later page is added with
+		}
+	})
+	v.table.kept.Store(&current)
+	return current.size * pages.Size
 }
 
 // Shrink releases the spare disk of a strand that may be in use, since the disk is short of space or much has been deleted.

@@ -309,3 +309,21 @@ func TestDropPages(t *testing.T) {
 		t.Errorf("still listed: %v", listed)
 	}
 }
+
+func TestALingeringStrandKeepsNoPageTwice(t *testing.T) {
+	_, p := openStrand(t, vfs.NewMem())
+	p.Advance(Mark{Index: 1}, pages.Changes{Count: 2, Pages: map[uint32]*pages.Page{0: {1}, 1: {2}}})
+	_, err := p.Checkpoint()
+	head := p.Head()
+	if err := errors.Join(err, head.ReadAndKeep(0, new(pages.Page)), head.ReadAndKeep(1, new(pages.Page))); err != nil {
+		t.Fatal(err)
+	}
+	head.Release()
+	p.Advance(Mark{Index: 2}, pages.Changes{Count: 2, Pages: map[uint32]*pages.Page{0: {3}}})
+	kept := p.Linger()
+	head = p.Head()
+	defer head.Release()
+	if kept != pages.Size || head.Lend(0)[0] != 3 || head.Lend(1)[0] != 2 {
+		t.Errorf("it keeps %d bytes beside the changed page", kept)
+	}
+}
