@@ -134,7 +134,7 @@ func TestThinRelaysRecoverOnceAPeakHasPassed(t *testing.T) {
 		const usual = 60
 		p := newPayday(t)
 		p.offer(usual, 5*time.Second)
-		peak := p.offer(2*usual, 15*time.Second)
+		peak := p.offer(4*usual, 15*time.Second)
 		p.offer(usual, 25*time.Second)
 		after := p.offer(usual, 5*time.Second)
 		p.paying.Wait()
@@ -145,7 +145,6 @@ func TestThinRelaysRecoverOnceAPeakHasPassed(t *testing.T) {
 	})
 }
 
-// It is expected to fail: the relays stay full for a while though the load would fit.
 func TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
@@ -158,13 +157,13 @@ func TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded(t *testing.T) {
 		after := p.offer(usual, 3*time.Second)
 		p.paying.Wait()
 		t.Logf("%.2f paid within a second before the peak, and %.2f afterwards", before(), after())
-		if after() > 0.9*before() {
-			t.Error(testkit.FaultIsGone)
+		if after() <= 0.9*before() {
+			t.Error("the relays have stayed full, though the load would fit")
 		}
 	})
 }
 
-// It is expected to fail: the payments that gathered meanwhile overflow the hosts' sockets, and later ones' resends keep them full.
+// The payments that gather meanwhile could overflow the hosts' sockets, and later ones' resends keep them full.
 func TestBusyHostsRecoverSoonAfterOneOfThemHasRestarted(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
@@ -183,8 +182,8 @@ func TestBusyHostsRecoverSoonAfterOneOfThemHasRestarted(t *testing.T) {
 		t.Logf("%.2f paid within a second before the restart, and %.2f afterwards", before(), after())
 		if before() < 0.5 {
 			t.Error("the hosts must carry the usual load")
-		} else if after() > 0.9*before() {
-			t.Error(testkit.FaultIsGone)
+		} else if after() <= 0.9*before() {
+			t.Error("the hosts have not recovered")
 		}
 	})
 }

@@ -21,6 +21,10 @@ const (
 	FirstResend = 150 * time.Millisecond
 	// MaxResendGap caps the doubling wait between resends, so that traffic resumes soon after an outage.
 	MaxResendGap = time.Second
+	// LongTrip is the least round trip at which a resend is too slow, so that a packet is worth an echo.
+	LongTrip = 80 * time.Millisecond
+	// EchoGap keeps an echo out of the datagrams that carry the original, to the relay and from it.
+	EchoGap = 4 * Granularity
 	// LossMemory is for how long after a lost packet a path counts as one that loses them.
 	LossMemory = 30 * time.Second
 	// GiveUp is how long a peer may acknowledge nothing before the messages for it are dropped.

@@ -25,8 +25,10 @@ type Options struct {
 
 	Strand ids.Strand
 	// Send never blocks, and may deliver to the local device before it returns.
-	Send  func(Message)
-	Paths Paths
+	Send func(Message)
+	// Repeat is [link.Network.Repeat].
+	Repeat func(ids.Device)
+	Paths  Paths
 	// Council is the newest set of voters known so far.
 	Council *wire.Council
 	// JoinedAt is the position at which this device joined.
@@ -111,6 +113,9 @@ func (c *Courier) step(event func(m *machine, now time.Time)) {
 			message.Envelope = &wire.Envelope{Body: &wire.Envelope_Upload{Upload: part}}
 			c.options.Send(message)
 		}
+	}
+	for _, d := range out.repeats {
+		c.options.Repeat(d)
 	}
 	for _, d := range out.departed {
 		if d.left != nil {

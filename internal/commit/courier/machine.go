@@ -54,6 +54,8 @@ type Message struct {
 // output is what the machine wants done.
 type output struct {
 	messages []Message
+	// repeats are the voters whose answers are overdue.
+	repeats []ids.Device
 	// departed are the deliveries that those messages carry for the first time.
 	departed []*delivery
 	finished []*request
@@ -93,6 +95,8 @@ type machine struct {
 	// putOffAt is when each voter last said that it had no time for a probe. It is nil until one has.
 	putOffAt map[ids.Device]time.Time
 	reviewAt time.Time
+	// repeatedAt is when overdue letters were last looked for.
+	repeatedAt time.Time
 	// resumedAt is when the device last found that it had stood still while somebody waited.
 	resumedAt time.Time
 
@@ -119,6 +123,7 @@ func (m *machine) advance(now time.Time) time.Time {
 	}
 	m.dispatch(now)
 	m.probe(now)
+	m.repeatOverdue(now)
 	if len(m.queries)+m.line.Len()+m.parked.Len()+m.flying.Len() == 0 {
 		if m.reviewAt, m.doubt = (time.Time{}), 0; !m.expects(now) {
 			return time.Time{}

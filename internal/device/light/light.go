@@ -40,6 +40,7 @@ type Config struct {
 
 // Device has joined a strand, though it may since have been removed. It is safe for concurrent use.
 type Device struct {
+	records      *kv.Plain
 	strand       *member.Strand
 	contact      *contact.Contact
 	outbox       *outbox.Outbox
@@ -57,7 +58,7 @@ type Device struct {
 
 // start runs a device whose key and membership are saved.
 func start(c Config, key ed25519.PrivateKey, id ids.Strand, m *wire.Membership) (*Device, error) {
-	d := &Device{contact: new(contact.Contact), moving: task.NewLongLock()}
+	d := &Device{records: &kv.Plain{Store: c.Records}, contact: new(contact.Contact), moving: task.NewLongLock()}
 	d.steward = task.NewWorker(d.adjust)
 	network, err := c.Connect(key, receiver{d})
 	if err != nil {
@@ -65,7 +66,7 @@ func start(c Config, key ed25519.PrivateKey, id ids.Strand, m *wire.Membership) 
 	}
 	self := ids.DeviceOf(key)
 	shared := &member.Device{
-		Key: key, Self: self, Level: network.Level(self), Records: &kv.Plain{Store: c.Records}, Network: network, Now: time.Now,
+		Key: key, Self: self, Level: network.Level(self), Records: d.records, Network: network, Now: time.Now,
 		Logger: cmp.Or(c.Logger, slog.New(slog.DiscardHandler)), Counts: departures{d},
 	}
 	d.strand = member.Open(shared, id, m, member.Hooks{

@@ -1,6 +1,7 @@
 package light
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -15,6 +16,24 @@ import (
 
 // seedKey is where the seed of the device's key is. The membership and the outbox have the same keys as on a full device.
 var seedKey = []byte{'k'}
+
+// secretsKey is where the network's secrets are.
+var secretsKey = []byte{'n'}
+
+// Secrets implements [link.Keeper].
+func (r receiver) Secrets() []byte {
+	secrets, _ := r.records.Get(secretsKey) // without them the device makes a handshake
+	return secrets
+}
+
+// KeepSecrets implements [link.Keeper].
+func (r receiver) KeepSecrets(secrets []byte) error {
+	return r.records.Attend(context.Background(), func(func() error) error {
+		batch := r.records.NewBatch()
+		batch.Set(secretsKey, secrets)
+		return batch.Commit(true)
+	})
+}
 
 // loadKey returns the device's key, which it makes and saves the first time.
 func loadKey(records kv.Store) (ed25519.PrivateKey, error) {

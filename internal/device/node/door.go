@@ -77,7 +77,7 @@ func newDoor(l *loop.Loop, admit, turnAway func(*slot, arrival)) *door {
 func (n *Node) sayBusy(s *slot, a arrival) {
 	if n.device.Metrics.Dropped(); s != nil {
 		e := &wire.Envelope{Strand: s.id[:], Body: &wire.Envelope_Busy{Busy: new(wire.Busy)}}
-		n.device.Network.Send(a.from, link.Message{Lane: link.Urgent, Data: wire.Marshal(e), Unhurried: true, Deadline: time.Now().Add(doorWait)})
+		n.device.Network.Send(a.from, link.Message{Lane: link.Urgent, Data: wire.Marshal(e), Unhurried: true, Letter: true, Deadline: time.Now().Add(doorWait)})
 	}
 }
 

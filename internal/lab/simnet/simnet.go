@@ -225,6 +225,8 @@ func (p *port) Heard(peer ids.Device) time.Time {
 	return p.heard[peer]
 }
 
+func (*port) Repeat(ids.Device) {}
+
 func (*port) TurnedAway(ids.Device) time.Time { return time.Time{} }
 
 func (p *port) Level(d ids.Device) level.Level {

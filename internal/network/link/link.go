@@ -51,6 +51,9 @@ type Message struct {
 	// Reply says that the message answers one that has just come, and that the sender expects nothing back. If it is lost
 	// the peer's own resend shows that, so its acknowledgement may wait some seconds to share a packet.
 	Reply bool
+	// Letter says that the message is a courier's, or answers one, so that it may go in a visit and need no session.
+	// It is then sent again only by [Network.Repeat]. Spare says that another voter's would do as well, so that it needs no echo.
+	Letter, Spare bool
 }
 
 // FlowOf returns the flow for a strand's messages in a lane. Only Steady has queues long enough to need any.
@@ -179,6 +182,8 @@ type Network interface {
 	// It may be lost, but outside the Early lane it is delivered at most once.
 	// A device in no circle can be answered for as long as the path that it opened lasts.
 	Send(to ids.Device, m Message)
+	// Repeat follows up the letters to a peer, whose answer is overdue. It does nothing to a session, which resends by itself.
+	Repeat(to ids.Device)
 	// Unsent returns how many bytes of a lane's messages to a peer have yet to leave. It takes no lock.
 	Unsent(to ids.Device, lane Lane) int
 	// UnsentOf is Unsent for one strand's messages in the Steady lane.

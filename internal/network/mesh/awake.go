@@ -44,6 +44,7 @@ func (m *Mesh) wake(listen string) error {
 	defer m.mu.Unlock()
 	m.awake = a
 	m.mail.serveBy(a.writer)
+	m.wakeVisits(time.Now())
 	a.running.Go(func() { socket.Serve(m.receive) })
 	m.kick()
 	return nil
@@ -107,6 +108,7 @@ func (m *Mesh) flush(a *awake) {
 	}
 	m.collect()
 	now := time.Now()
+	visitsDue := m.tendVisits(now)
 	m.relays.Tend(now)
 	m.fileRecords(now)
 	m.sweep(now)
@@ -136,7 +138,7 @@ func (m *Mesh) flush(a *awake) {
 	if m.schedule.hasReady() || m.relays.Waiting() > 0 || m.relays.HasNews() || m.records.changed {
 		m.kick()
 	}
-	at := timing.Earlier(m.schedule.due(), timing.Earlier(m.relays.Due(), m.records.retryAt))
+	at := timing.Earlier(timing.Earlier(m.schedule.due(), visitsDue), timing.Earlier(m.relays.Due(), m.records.retryAt))
 	a.writer.Cancel()
 	if !at.IsZero() {
 		a.writer.KickAt(at)

@@ -54,6 +54,8 @@ type circuit struct {
 	// caller says which side made the call, and confirmed that the peer is known to have the keys.
 	caller, confirmed bool
 	closed            bool
+	// resumed says that the keys come from a visit, so that a stolen day key would open the session.
+	resumed bool
 
 	route route
 	// failures is what the relay's count was when the route was chosen.
@@ -75,6 +77,9 @@ func (c *circuit) idle(now time.Time) time.Duration { return now.Sub(c.activeAt)
 // needsRenewal leaves the caller a while to do it first, so that both sides don't.
 func (c *circuit) needsRenewal(now time.Time) bool {
 	age := now.Sub(c.began).Abs()
+	if c.resumed {
+		age += timing.Renewal - timing.BriefIdle
+	}
 	return c.Established() && (c.Worn() || age > timing.Renewal && c.caller || age > timing.Renewal+2*timing.BriefIdle)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/hop"
+	"github.com/strandline/strandline/internal/network/letter"
 	"github.com/strandline/strandline/internal/network/session"
 )
 
@@ -133,7 +134,7 @@ func (m *Mesh) turnAway(now time.Time, c incomingCall) {
 // greeting picks an index for a new session.
 func (m *Mesh) greeting(peer ids.Device, now time.Time) session.Greeting {
 	index := uint32(ids.Nonce() >> 1)
-	for m.peers.byIndex[index] != nil {
+	for m.peers.byIndex[index] != nil || m.visits.byIndex[index] != nil {
 		index++
 	}
 	m.calls.stamp = max(m.calls.stamp+1, uint64(now.UnixNano()))
@@ -185,6 +186,8 @@ func (c *circuit) answered(from route, packet []byte) {
 				return
 			}
 			c.Connect(now, h)
+			p.mustCall = false
+			m.noteHost(p.id, letter.ParseGrant(h.Grant), c.Peer.Flags)
 			c.call, c.confirmed, p.stamp, m.peers.byToken[c.Peer.Token] = nil, true, max(p.stamp, c.Peer.Stamp), c
 			c.setRoute(now, from, true)
 			p.use(c)
@@ -234,11 +237,11 @@ func (m *Mesh) called(now time.Time, from route, caller ids.Device, index uint32
 		m.turnAway(now, call)
 		return
 	}
-	greeting := m.greeting(caller, now)
+	greeting, grant := m.greeting(caller, now), m.grantFor(now, caller)
 	h.answering[caller], packet = true, bytes.Clone(packet)
 	m.counts.handshakes++
 	call.answer = func() func(time.Time) {
-		outcome, err := session.Answer(m.key, caller, packet, greeting, newest)
+		outcome, err := session.Answer(m.key, caller, packet, greeting, newest, grant...)
 		return func(now time.Time) {
 			if delete(h.answering, caller); err == nil && m.peers.byIndex[greeting.Index] == nil {
 				m.peer(caller, now).accept(now, from, greeting.Index, outcome)

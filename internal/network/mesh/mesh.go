@@ -100,6 +100,8 @@ type Mesh struct {
 	records   records
 	counts    counts
 	own       ownAddresses
+	secrets   secrets
+	visits    visits
 	// forwardCap bounds the bytes that are forwarded for all peers.
 	forwardCap *rate.Limiter
 	// asideFor is the strand for whose sake the device stands aside, or zero.
@@ -135,6 +137,8 @@ func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
 		peers:     newPeerTable(),
 		calls:     newHandshakes(),
 		records:   newRecords(),
+		secrets:   loadSecrets(h, ids.DeviceOf(key), o.Level),
+		visits:    newVisits(),
 
 		forwardCap: newForwardCap(forwardRateAll),
 	}

@@ -15,6 +15,7 @@ type counts struct {
 	forwardedBytes             int64
 	dropped, refused           int64
 	handshakes, routes, stalls int64
+	letters                    int64
 	// paths is as of the last sweep.
 	paths pathCounts
 }
@@ -47,6 +48,7 @@ func (m *Mesh) metrics() []Metric {
 		counter("dropped_total", "Messages dropped for want of room or a path.", func() int64 { return m.counts.dropped }),
 		counter("refused_total", "Calls and messages over a stranger's limits, or those on forwarding.", func() int64 { return m.counts.refused }),
 		counter("handshakes_total", "Sessions begun.", func() int64 { return m.counts.handshakes }),
+		counter("letters_total", "Letters and replies written.", func() int64 { return m.counts.letters }),
 		counter("relay_dials_total", "Connections opened to relays.", func() int64 { return m.relays.Counts.Opened }),
 		counter("relay_failures_total", "Times that a relay was found to be down.", func() int64 { return m.relays.Counts.Failed }),
 		counter("stalls_total", "Times that a session went silent.", func() int64 { return m.counts.stalls }),

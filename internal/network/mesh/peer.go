@@ -40,6 +40,11 @@ type peer struct {
 	// current takes the messages from the queue. The other circuits only finish theirs, and receive.
 	current  *circuit
 	circuits []*circuit
+	// visit is this device's to the peer, and reception the peer's to this device. mustCall says that a visit has failed.
+	visit     *visit
+	reception *reception
+	mustCall  bool
+
 	relation relation
 	turn     turn
 	search   search
@@ -92,6 +97,9 @@ func (p *peer) limits() session.Limits {
 }
 
 func (p *peer) enqueue(now time.Time, m link.Message) bool {
+	if p.byLetter(now, m) {
+		return true
+	}
 	limit := queueLimits[m.Lane]
 	if !p.known() {
 		limit = min(limit, strangerQueue)
@@ -134,6 +142,9 @@ func (p *peer) serve(now time.Time) {
 	if p.search.retryAt.After(now) && p.hasWork(now) {
 		at = timing.Earlier(at, p.search.retryAt)
 	}
+	if p.visit != nil && p.current == nil && p.queue.Len(now) > 0 {
+		at = timing.Earlier(at, p.stayDue())
+	}
 	if draining && !p.isDraining(now) {
 		p.mesh.schedule.now(p)
 	}
@@ -159,6 +170,7 @@ func (p *peer) ensureSession(now time.Time) {
 		c.close()
 	}
 	switch c := p.current; {
+	case c == nil && p.stay(now):
 	case c == nil:
 		if way, found := p.findRoute(now); found {
 			p.current = p.call(now, way, &p.queue)
@@ -183,6 +195,7 @@ func (p *peer) add(c *circuit, now time.Time) {
 		}
 		slices.MinFunc(others, func(a, b *circuit) int { return a.activeAt.Compare(b.activeAt) }).close()
 	}
+	p.mesh.reserve()
 	c.peer, c.began, c.activeAt = p, now.Round(0), now.Round(0)
 	p.circuits, p.mesh.peers.byIndex[c.Index] = append(p.circuits, c), c
 	if p.stamp == 0 && len(p.circuits) == 1 {
@@ -205,6 +218,7 @@ func (p *peer) giveUp(now time.Time) {
 
 // sleep acknowledges what has come, and forgets all that depends on being awake.
 func (p *peer) sleep(now time.Time) {
+	p.takeLeave(now)
 	p.dropQueue()
 	for _, c := range slices.Clone(p.circuits) {
 		c.Abandon()
@@ -233,6 +247,8 @@ func (p *peer) path(now time.Time) link.Path {
 	case p.search.problem != "":
 		crowded := p.search.problem == problemCrowded
 		return link.Path{Kind: link.NoPath, Problem: p.search.problem, Offline: p.search.problem == problemOffline || crowded, MayBeTurnedAway: crowded}
+	case c == nil && p.visit != nil && p.visit.Answered() && p.visit.silences == 0:
+		return link.Path{Kind: link.Relayed, Via: p.visit.at.Address().Public(), RoundTrip: p.delay}
 	case c == nil || !c.Established() || !c.route.isProven():
 		return link.Path{Kind: link.NoPath}
 	case c.Silence(now) > timing.TryElsewhere+2*p.delay:

@@ -135,6 +135,6 @@ func (m *Mesh) Delivering(to ids.Device, lane link.Lane) bool {
 				return true
 			}
 		}
-		return p.queue.Bytes(lane) > 0
+		return p.queue.Bytes(lane) > 0 || p.visit.isDelivering(lane)
 	})
 }

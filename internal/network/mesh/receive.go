@@ -73,7 +73,9 @@ func (m *Mesh) deliver() {
 func (m *Mesh) receiveFrame(now time.Time, at *relayconn.Conn, f hop.Frame) {
 	switch f.Type {
 	case hop.TypeAbsent:
-		m.absent(at, f)
+		if m.absent(at, f); m.peers.byID[f.Device] != nil {
+			m.peers.byID[f.Device].visitAbsent(now, at)
+		}
 	case hop.TypeReply:
 		m.records.replied(at, f.Body)
 	case hop.TypeSend, hop.TypeCalled:
@@ -91,7 +93,12 @@ func (m *Mesh) receiveFrame(now time.Time, at *relayconn.Conn, f hop.Frame) {
 func (m *Mesh) receivePacket(now time.Time, from route, f hop.Frame) {
 	kind, index, ok := session.Classify(f.Body)
 	c, named := m.peers.byIndex[index], f.Type == hop.TypeCalled
+	if c == nil && kind == session.KindData {
+		c = m.resumed(now, index)
+	}
 	switch {
+	case f.IsLetter():
+		m.receiveLetter(now, from, f)
 	case !ok || m.standsAside(now):
 	case kind == session.KindCall && named:
 		m.called(now, from, f.Device, index, f.Body)
@@ -151,8 +158,8 @@ func (c *circuit) receive(now time.Time, from route, packet []byte) {
 	}
 	forwarded := takeForwarded(a)
 	c.heard(now, a)
-	c.signalled(now, from, a)
 	p.mesh.charge(p)
+	c.signalled(now, from, a)
 	for _, message := range forwarded {
 		p.receiveForwarded(now, from, message)
 	}

@@ -24,6 +24,8 @@ const (
 	// signalOffer lists addresses to punch towards, and asks for the peer's in a signalCounterOffer.
 	signalOffer
 	signalCounterOffer
+	// signalGoodbye ends the session of a device that is going to sleep.
+	signalGoodbye
 )
 
 const (
@@ -83,6 +85,9 @@ func (c *circuit) signalled(now time.Time, from route, a *session.Arrival) {
 		return
 	}
 	switch kind, body := a.Signal[0], a.Signal[1:]; {
+	case kind == signalGoodbye:
+		c.close()
+		c.peer.forgetIfGone()
 	case kind == signalProbe && len(body) == tokenSize+1:
 		if body[tokenSize] == homeward && !c.mayReturnTo(now, from.relay) {
 			return

@@ -36,6 +36,9 @@ func (m *Mesh) sweep(now time.Time) {
 		return
 	}
 	m.peers.sweepAt, m.records.changed = now.Add(timing.BriefIdle/2), true
+	if m.secrets.Keys.Expire(now) {
+		m.saveSecrets()
+	}
 	if len(m.peers.byID) < peersAtOnce {
 		m.sweepPeers(now)
 		return
@@ -59,7 +62,7 @@ func (m *Mesh) sweepPeers(now time.Time) {
 			}
 		}
 		paths.add(p, now)
-		if m.charge(p); known && len(p.circuits) > 0 {
+		if m.charge(p); known && (len(p.circuits) > 0 || p.reception != nil) {
 			members++
 		} else if !known && len(p.circuits) == 0 && now.Sub(p.usedAt) > timing.BriefIdle {
 			m.forget(p)

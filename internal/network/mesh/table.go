@@ -123,7 +123,11 @@ func (m *Mesh) deservesHub() bool {
 
 func (m *Mesh) rehome() {
 	m.hub = m.deservesHub()
-	m.relays.SetNeeds(m.directory.needs(m.hub), m.directory.storing > 0, m.hub)
+	needs := m.directory.needs(m.hub)
+	for i := 0; i < len(needs) && m.isUnreserved(); i++ {
+		needs[i].Count = 0
+	}
+	m.relays.SetNeeds(needs, m.directory.storing > 0, m.hub)
 	m.relays.AllowLapse(m.metered && !m.directory.expectsCalls())
 	m.kick()
 }

@@ -136,8 +136,9 @@ func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool
 	if hop.IsFull(p.Data) {
 		g.fullReceived.Add(1)
 	}
-	stamp, owesStatus, owesTally := uint64(0), a.doubted, false
+	stamp, owesStatus, owesTally := uint64(0), false, false
 	for f := range hop.Frames(frames) {
+		owesStatus = owesStatus || a.doubted && (!f.IsLetter() && !f.OffersSalt() || g.challenged.Load())
 		switch f.Type {
 		case hop.TypeSend, hop.TypeCall:
 			t.forward(g, &f, p.Waited)
@@ -249,6 +250,9 @@ func (t *turn) deliver(to *guest, f *hop.Frame) {
 func (t *turn) send(g *guest, f *hop.Frame) {
 	at, ok := g.spend(f, &t.held)
 	if !ok {
+		if !g.challenged.Load() { // it has sent only letters
+			t.status(g, 0, false)
+		}
 		return
 	}
 	i, ok := t.open[g]
@@ -291,6 +295,7 @@ func (t *turn) release(g *guest) {
 
 func (t *turn) status(g *guest, stamp uint64, withTicket bool) {
 	s := hop.Status{Standing: t.registry.standing(g), Leaving: t.leaving.Load(), Stamp: stamp, Time: uint32(t.now.Unix())}
+	g.challenged.Store(true)
 	g.mu.Lock()
 	if s.Challenge = g.challenge; g.at.Stream == nil {
 		s.Observed = g.at.Addr

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,8 @@ type guest struct {
 	superseded atomic.Bool
 	// proven is set once any challenge has come back. Until then, every packet may have been a replay.
 	proven atomic.Bool
+	// challenged is set once it has been sent a status.
+	challenged atomic.Bool
 	// storage is set once another connection has called it storage.
 	storage atomic.Bool
 	// salted is set once it has shown that it speaks version [hop.Salted].
@@ -144,7 +147,11 @@ func (g *guest) spend(f *hop.Frame, allHeld *atomic.Int32) (datagram.Endpoint, b
 	if f.Type == hop.TypeStatus {
 		floor = 0
 	}
-	if g.credit-cost >= floor {
+	// A session would take the packets that are held for lost, if a later one of their channel overtook them.
+	overtakes := func(held hop.Frame) bool {
+		return f.Type == hop.TypeSend && held.Conn == f.Conn && len(f.Body) > 0 && bytes.HasPrefix(held.Body, f.Body[:1])
+	}
+	if g.credit-cost >= floor && !slices.ContainsFunc(g.held, overtakes) {
 		g.credit -= cost
 		return g.at, true
 	}

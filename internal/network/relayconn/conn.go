@@ -25,6 +25,7 @@ type Conn struct {
 	health
 	leg
 	copies
+	quiet
 
 	hello   *hop.Hello
 	helloAt time.Time // by the wall clock
@@ -85,7 +86,7 @@ func (c *Conn) Send(now time.Time, f hop.Frame) {
 		c.confirmed = false
 	}
 	switch {
-	case !c.confirmed:
+	case !c.confirmed || c.isQuiet:
 		c.Check(now)
 	case c.isDueMeasuring(now):
 		c.unmeasured = 0
@@ -190,7 +191,7 @@ func (c *Conn) seal() {
 	if c.packet > 0 {
 		p := &c.set.batch.Packets[c.packet-1]
 		p.Data, c.packet = c.hello.Key.SealUp(p.Data, &c.set.nonce), 0
-		if hop.IsFull(p.Data) {
+		if c.noteForEcho(p.Data); hop.IsFull(p.Data) {
 			c.fullSent++
 		}
 	}
@@ -214,7 +215,7 @@ func (c *Conn) release(now time.Time) {
 
 // takeLeave says goodbye, so that the relay can tell callers at once that the device has gone.
 func (c *Conn) takeLeave(now time.Time) {
-	if c.active && c.hello != nil && c.hasEndpoint() && !c.heardAt.IsZero() {
+	if c.active && !c.isQuiet && c.hello != nil && c.hasEndpoint() && !c.heardAt.IsZero() {
 		c.confirmed = true
 		c.write(now, &hop.Frame{Type: hop.TypeBye})
 	}
@@ -224,14 +225,18 @@ func (c *Conn) takeLeave(now time.Time) {
 func (c *Conn) close(now time.Time) {
 	c.takeLeave(now)
 	c.active, c.confirmed, c.standing, c.held, c.pings = false, false, hop.Unreserved, nil, 0
-	c.unansweredSince, c.talliedAt, c.losing = time.Time{}, time.Time{}, losing{}
+	c.unansweredSince, c.talliedAt, c.losing, c.quiet = time.Time{}, time.Time{}, losing{}, quiet{}
 	c.dropStream()
 }
 
 // receive takes a packet of [hop.KindDown], and passes on the frames that aren't the connection's own business.
 func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop.Frame)) {
 	frames, serial, ok := c.hello.Key.OpenDown(p.Data)
-	if !ok || !c.active || serial.Run != c.run && !c.isLaterRun(frames) {
+	if !ok || !c.active {
+		return
+	}
+	if serial.Run != c.run && !c.isLaterRun(frames) {
+		c.receiveFromAnotherRun(now, frames, handle)
 		return
 	}
 	if serial.Run != c.run {
@@ -246,7 +251,7 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 	}
 	c.unmeasured++
 	if serial.Counter > c.highest {
-		c.highest, c.heardAt, c.confirmed = serial.Counter, now, true
+		c.highest, c.heardAt, c.confirmed, c.passWorks = serial.Counter, now, true, true
 	}
 	judged, news := false, false
 	for f := range hop.Frames(frames) {

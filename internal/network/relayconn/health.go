@@ -186,7 +186,7 @@ func (c *Conn) ping(now time.Time) {
 	if c.pings++; c.pings == 1 {
 		c.checkAt, c.askedFrom = now, c.counter
 	}
-	c.pingAt, c.unmeasured = now, 0
+	c.pingAt, c.unmeasured, c.isQuiet = now, 0, false
 	c.write(now, new(hop.Ping{Reserve: c.wanted, Spare: c.spare, Stamp: c.set.stamp(now), Challenge: c.challenge}.Frame()))
 	c.considerStream(now)
 	if c.wantsTally() {

@@ -178,7 +178,9 @@ func (c *Conn) useIPs(now time.Time, f family, found []netip.AddrPort, sent int)
 		}
 		c.arrange(c.named[fresh])
 		c.settled = false
-		c.ping(now)
+		if !c.isQuiet {
+			c.ping(now)
+		}
 		c.release(now)
 	}
 }

@@ -276,12 +276,13 @@ func (s *Set) Tend(now time.Time) {
 			c.followScout(now)
 		}
 		// Keepalives leave together, so that a phone's radio wakes once for them all.
-		together := slices.ContainsFunc(s.tended, func(c *Conn) bool { return c.confirmed && !c.down && !now.Before(c.keepaliveAt()) })
+		together := slices.ContainsFunc(s.tended, func(c *Conn) bool { return c.confirmed && !c.down && !c.isQuiet && !now.Before(c.keepaliveAt()) })
 		if together && s.lapses(now) {
 			return
 		}
 		s.due = time.Time{}
 		for _, c := range s.tended {
+			s.wakeAt(c.sendEcho(now))
 			s.wakeAt(c.tend(now, together))
 		}
 		if together {
@@ -323,7 +324,7 @@ func (c *Conn) tend(now time.Time, keepalives bool) time.Time {
 	switch {
 	case c.down && c.kept():
 		pingAt = timing.Earlier(c.retryAt(c.needed), c.visitAt())
-	case c.down || !c.active && !c.kept():
+	case c.down || (c.isQuiet || !c.active) && !c.kept():
 		return closeAt
 	case !c.confirmed:
 		pingAt = now

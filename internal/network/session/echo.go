@@ -14,14 +14,8 @@ import (
 // Echo is the channel that [Session.Next] gives for an echo.
 const Echo = signals + 1
 
-const (
-	// longTrip is the least round trip at which a resend is too slow.
-	longTrip = 80 * time.Millisecond
-	// echoGap keeps an echo out of the datagrams that carry the original, to the relay and from it.
-	echoGap = 4 * timing.Granularity
-	// A path counts as sound after soundAfter urgent packets with no loss and no long pause.
-	soundAfter = 64
-)
+// A path counts as sound after soundAfter urgent packets with no loss and no long pause.
+const soundAfter = 64
 
 // echo is a copy of the latest urgent packet.
 type echo struct {
@@ -40,8 +34,8 @@ func (s *Session) noteForEcho(now time.Time, packet []byte) {
 	}
 	e.streak, e.sentAt, e.due = e.streak+1, now, time.Time{}
 	suspect := e.streak <= soundAfter || now.Sub(s.lossAt) <= timing.LossMemory
-	if suspect && !s.Quorum && trip.least >= longTrip && trip.latest-trip.least < timing.UrgentQueue && s.senders[Urgent].timeouts == 0 {
-		e.packet, e.due = append(e.packet[:0], packet...), now.Add(echoGap)
+	if suspect && !s.Quorum && trip.least >= timing.LongTrip && trip.latest-trip.least < timing.UrgentQueue && s.senders[Urgent].timeouts == 0 {
+		e.packet, e.due = append(e.packet[:0], packet...), now.Add(timing.EchoGap)
 	}
 }
 

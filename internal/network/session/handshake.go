@@ -43,9 +43,10 @@ const (
 	// A call starts with its kind, the caller's index and the version. An answer has the first two.
 	answerHeader = 1 + 4
 	callHeader   = answerHeader + 1
-	greetingSize = 4 + 8 + 8 + len(Token{}) + 1 + 1
+	// GreetingSize is what [Greeting.Append] adds.
+	GreetingSize = 4 + 8 + 8 + len(Token{}) + 1 + 1
 	// firstFrames is the room for Early messages in a call.
-	firstFrames = hop.MaxFirstBody - callHeader - 2*(32+tagSize) - greetingSize
+	firstFrames = hop.MaxFirstBody - callHeader - 2*(32+tagSize) - GreetingSize
 )
 
 var leastSize = [...]int{
@@ -106,11 +107,15 @@ type Greeting struct {
 	Level level.Level
 }
 
-func (g Greeting) append(b []byte) []byte {
+// Append writes the greeting.
+func (g Greeting) Append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint32(b, g.Index)
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, g.Run), g.Stamp)
 	return append(append(b, g.Token[:]...), byte(g.Flags), byte(g.Level))
 }
+
+// ParseGreeting reads one of [GreetingSize] bytes.
+func ParseGreeting(b []byte) Greeting { return readGreeting(&reader{b: b}) }
 
 func readGreeting(r *reader) (g Greeting) {
 	g.Index, g.Run, g.Stamp = uint32(r.fixed(4)), r.fixed(8), r.fixed(8)
@@ -126,6 +131,8 @@ type Handshake struct {
 	Peer Greeting
 	// Fresh says that the call was newer than any other from its device, so that its Early messages are delivered.
 	Fresh bool
+	// Grant is what the callee has added for later visits, if anything.
+	Grant []byte
 
 	seal, open     cipher.AEAD
 	salt           int
@@ -136,13 +143,12 @@ type Handshake struct {
 // callStart tells one call from another, by its index and the start of its ephemeral key.
 type callStart [callHeader + 16]byte
 
-func (h *Handshake) setKeys(own level.Level, seal, open *noise.CipherState) {
+func (h *Handshake) setKeys(own level.Level, seal, open [32]byte) {
 	if min(own, h.Peer.Level) >= level.Ledger {
 		h.salt = saltSize
 	}
 	// Packets arrive out of order, so they carry their nonces, and the library's own counter is of no use.
-	aead := func(state *noise.CipherState) cipher.AEAD {
-		key := state.UnsafeKey()
+	aead := func(key [32]byte) cipher.AEAD {
 		block, _ := aes.NewCipher(key[:]) // only a wrong length fails
 		gcm, _ := cipher.NewGCMWithTagSize(block, tagSize-h.salt)
 		return gcm
@@ -168,7 +174,7 @@ func NewCall(self *noisekey.Key, callee ids.Device, g Greeting, frames []byte) (
 	if err != nil {
 		return nil, err
 	}
-	packet, _, _, err := state.WriteMessage(header, append(g.append(nil), frames...))
+	packet, _, _, err := state.WriteMessage(header, append(g.Append(nil), frames...))
 	return &Call{state, packet, g.Level}, err
 }
 
@@ -183,13 +189,15 @@ func (c *Call) Finish(packet []byte) (*Handshake, error) {
 	if r.bad {
 		return nil, errUnproven
 	}
-	h.setKeys(c.level, toCallee, toCaller)
+	h.Grant = r.b
+	h.setKeys(c.level, toCallee.UnsafeKey(), toCaller.UnsafeKey())
 	return h, nil
 }
 
 // Answer reads a packet of [KindCall], which is fresh if its stamp is above newest. One that isn't may be a replay,
 // or come from a clock that was set back. It is answered all the same, so that no clock can lock a device out.
-func Answer(self *noisekey.Key, caller ids.Device, packet []byte, g Greeting, newest uint64) (*Handshake, error) {
+// A caller that can write letters is given the grant.
+func Answer(self *noisekey.Key, caller ids.Device, packet []byte, g Greeting, newest uint64, grant ...byte) (*Handshake, error) {
 	state, err := self.Respond(noise.HandshakeIK, prologue(packet[:callHeader], caller, self.Device))
 	if err != nil {
 		return nil, err
@@ -203,9 +211,12 @@ func Answer(self *noisekey.Key, caller ids.Device, packet []byte, g Greeting, ne
 	if r.bad {
 		return nil, errUnproven
 	}
-	reply := append(g.append(nil), 0)
+	reply := append(g.Append(nil), 0)
 	if h.Fresh = h.Peer.Stamp > newest; h.Fresh {
-		h.frames, reply[greetingSize] = r.b, 1
+		h.frames, reply[GreetingSize] = r.b, 1
+	}
+	if h.Peer.Level >= level.Ledger && h.Peer.Flags&Storage == 0 {
+		reply = append(reply, grant...)
 	}
 	header := binary.BigEndian.AppendUint32([]byte{byte(KindAnswer)}, h.Peer.Index)
 	answer, toCallee, toCaller, err := state.WriteMessage(header, reply)
@@ -213,7 +224,7 @@ func Answer(self *noisekey.Key, caller ids.Device, packet []byte, g Greeting, ne
 		return nil, err
 	}
 	h.answer = answer
-	h.setKeys(g.Level, toCaller, toCallee)
+	h.setKeys(g.Level, toCaller.UnsafeKey(), toCallee.UnsafeKey())
 	return h, nil
 }
 

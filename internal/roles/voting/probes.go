@@ -161,7 +161,7 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 	deadline := time.Now().Add(courier.ProbeLife)
 	send := func() {
 		s.Transmit(to, &wire.Envelope{Body: &wire.Envelope_Standing{Standing: standing}}, link.Message{
-			Lane: link.Urgent, Reply: true,
+			Lane: link.Urgent, Reply: true, Spare: !standing.GetLeading() && len(s.Courier.Voters().GetDevices()) > 2,
 			Deadline: deadline, Key: binary.BigEndian.Uint64(s.ID[:]) | 1, // a newer answer replaces an older one
 		})
 	}

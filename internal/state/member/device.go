@@ -59,5 +59,5 @@ func (d *Device) Awake(ctx context.Context) error {
 func (d *Device) Send(to ids.Device, lane link.Lane, strand ids.Strand, e *wire.Envelope) {
 	e.Strand = strand[:]
 	d.Counts.Sent(e)
-	d.Network.Send(to, link.Message{Lane: lane, Data: wire.Marshal(e), Flow: link.FlowOf(strand, lane)})
+	d.Network.Send(to, link.Message{Lane: lane, Data: wire.Marshal(e), Flow: link.FlowOf(strand, lane), Letter: e.MayBeLetter()})
 }

@@ -75,7 +75,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, hooks Hooks, keeper Keep
 	}
 	s.Courier = courier.New(courier.Options{
 		Paths: d.Network, Now: d.Now, Mismatch: s.mismatch, MayWrite: s.mayWrite, Panicked: s.Panicked,
-		Strand: id, Send: s.Post, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.Membership().GetJoinedAt() },
+		Strand: id, Send: s.Post, Repeat: d.Network.Repeat, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.Membership().GetJoinedAt() },
 		Removed: s.Removed, Learned: s.learned, Heard: hooks.Heard, Crowded: s.isCrowded, LookUp: hooks.LookUp, Advice: s.advice,
 	})
 	return s

@@ -63,7 +63,7 @@ func (s *Strand) Transmit(to ids.Device, e *wire.Envelope, m link.Message) {
 	}
 	e.Strand = s.ID[:]
 	s.Device.Counts.Sent(e)
-	m.Data, m.Flow = wire.Marshal(e), link.FlowOf(s.ID, m.Lane)
+	m.Data, m.Flow, m.Letter = wire.Marshal(e), link.FlowOf(s.ID, m.Lane), e.MayBeLetter()
 	s.Device.Network.Send(to, m)
 }
 

@@ -1,0 +1,136 @@
+package mesh
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/hop"
+	"github.com/strandline/strandline/internal/network/letter"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/session"
+)
+
+// visits finds the visit or reception that a packet is for. This file has what both sides do alike.
+type visits struct {
+	// byID has this device's visits. byIndex has those and its receptions, by the index of the session that each may become.
+	byID    map[uint64]*peer
+	byIndex map[uint32]*peer
+	// guests and echoes are in order of time.
+	guests []guest
+	echoes []echo
+	// reserveAt is when a device that has woken takes its reservation, or zero once it has.
+	reserveAt time.Time
+}
+
+// echo is a reply that is to be sent again.
+type echo struct {
+	at     time.Time
+	way    route
+	packet []byte
+}
+
+func newVisits() visits { return visits{byID: map[uint64]*peer{}, byIndex: map[uint32]*peer{}} }
+
+func (vs *visits) unindex(p *peer, index uint32) {
+	if vs.byIndex[index] == p {
+		delete(vs.byIndex, index)
+	}
+}
+
+// wakeVisits is called as the device wakes.
+func (m *Mesh) wakeVisits(now time.Time) {
+	if m.visits.echoes = nil; len(m.secrets.Hosts) > 0 {
+		m.visits.reserveAt = now.Add(unreservedFor)
+		m.rehome()
+	}
+}
+
+// tendVisits does what is due, and returns when to come back.
+func (m *Mesh) tendVisits(now time.Time) (due time.Time) {
+	vs := &m.visits
+	for m.forgetGuests(now); len(vs.echoes) > 0; vs.echoes[0], vs.echoes = (echo{}), vs.echoes[1:] {
+		e := &vs.echoes[0]
+		if now.Before(e.at) {
+			due = e.at
+			break
+		}
+		m.counts.resentBytes += int64(len(e.packet))
+		m.send(now, nil, e.way, hop.Bulk, e.packet)
+	}
+	if !now.Before(vs.reserveAt) {
+		m.reserve()
+	}
+	return timing.Earlier(due, vs.reserveAt)
+}
+
+// byLetter reports whether a message has gone as a letter, or as a reply.
+func (p *peer) byLetter(now time.Time, message link.Message) bool {
+	switch {
+	case !message.Letter:
+		return false
+	case p.reception != nil:
+		return p.writeReply(now, message)
+	default:
+		return p.writeLetter(now, message)
+	}
+}
+
+// receiveLetter takes any packet of a visit.
+func (m *Mesh) receiveLetter(now time.Time, from route, f hop.Frame) {
+	switch kind, id, ok := letter.Classify(f.Body); {
+	case !ok || from.relay == nil || m.standsAside(now):
+	case kind >= letter.Reply:
+		m.readReply(now, from, kind, id, f.Body)
+	case f.Type == hop.TypeCalled && m.secrets.keeper != nil:
+		m.readLetter(now, from, f.Device, kind, id, f.Body)
+	}
+}
+
+// heardInVisit notes a packet that is no replay.
+func (p *peer) heardInVisit(now time.Time) {
+	p.heardAt, p.search, p.retries, p.otherVersion = now, search{}, 0, 0
+	p.facts.heard.set(p.mesh.began, now)
+}
+
+// takeFromVisit queues a packet's message, if it has one, for the handler.
+func (p *peer) takeFromVisit(now time.Time, greeting session.Greeting, message *link.Message) {
+	m := p.mesh
+	p.usedAt, p.flags = now, greeting.Flags
+	p.facts.level.Store(uint32(greeting.Level))
+	if message != nil {
+		m.inbox = append(m.inbox, delivery{p.id, *message})
+	}
+}
+
+func (p *peer) noteTrip(now time.Time, trip time.Duration) {
+	p.delay = max(trip, time.Microsecond)
+	p.facts.delay.Store(int64(p.delay))
+	p.facts.measured.set(p.mesh.began, now)
+}
+
+// resumed returns the circuit for a session's packet that has come before this side made a session of the visit, or nil.
+func (m *Mesh) resumed(now time.Time, index uint32) *circuit {
+	switch p := m.visits.byIndex[index]; {
+	case p == nil || m.peers.byID[p.id] != p || m.standsAside(now):
+		return nil
+	case p.reception != nil && p.reception.Own.Index == index && !p.reception.Over(now):
+		return p.adopt(now, p.reception.Resume(now, p.delay, false), p.reception.way, false)
+	case p.visit != nil && p.visit.Own.Index == index && p.visit.Answered():
+		return p.resumeVisit(now)
+	default:
+		return nil
+	}
+}
+
+// adopt gives a circuit to the session that a visit has become. It returns nil if another has taken its index.
+func (p *peer) adopt(now time.Time, s *session.Session, way route, visitor bool) *circuit {
+	m := p.mesh
+	if m.visits.unindex(p, s.Index); m.peers.byIndex[s.Index] != nil {
+		return nil
+	}
+	c := &circuit{Session: s, caller: visitor, confirmed: visitor, resumed: true}
+	p.add(c, now)
+	c.setRoute(now, way, visitor)
+	p.stamp, m.peers.byToken[c.Peer.Token] = max(p.stamp, c.Peer.Stamp), c
+	return c
+}

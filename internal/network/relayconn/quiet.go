@@ -1,0 +1,71 @@
+package relayconn
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/hop"
+)
+
+// quiet is the state of a connection that only letters have used. Their replies show that it works, so it sends no ping,
+// proves no address and says no goodbye. Its first ping ends that.
+type quiet struct {
+	isQuiet bool
+	// echo is the latest packet, which leaves again at echoAt. The relay takes a counter once, so that costs its uplink nothing.
+	echo   []byte
+	echoAt time.Time
+}
+
+// Post is [Conn.Send] for a letter. With echo, its packet is sent twice.
+func (c *Conn) Post(now time.Time, f hop.Frame, echo bool) {
+	mayUseStream := c.set.Web != nil || c.set.udpBlocked || c.byTCP || now.Before(c.lossyUDP.until)
+	if !c.active && !c.down && !c.kept() && !mayUseStream {
+		c.isQuiet = true
+	}
+	if echo && c.stream == nil {
+		c.echoAt = now.Add(timing.EchoGap)
+		c.set.wakeAt(c.echoAt)
+	}
+	if !c.isQuiet {
+		c.Send(now, f)
+		return
+	}
+	c.usedAt, c.confirmed = now, c.confirmed && now.Round(0).Sub(c.heardAt) <= timing.RouteIdle
+	if c.set.wakeAt(now.Add(timing.ConnIdle)); !now.Before(c.busyUntil) {
+		c.write(now, &f)
+	}
+}
+
+// noteForEcho is given each packet as it is sealed.
+func (c *Conn) noteForEcho(packet []byte) {
+	if !c.echoAt.IsZero() && c.echo == nil {
+		c.echo = append(c.echo, packet...)
+	}
+}
+
+// sendEcho does so if it is due, and returns when it will be.
+func (c *Conn) sendEcho(now time.Time) time.Time {
+	if c.echoAt.IsZero() || now.Before(c.echoAt) {
+		return c.echoAt
+	}
+	if c.echo != nil && c.active && c.hasEndpoint() && c.set.Waiting() < maxBatch {
+		batch := c.set.Batch()
+		i := batch.Add(c.endpoint())
+		batch.Packets[i].Data = append(batch.Packets[i].Data, c.echo...)
+	}
+	c.echo, c.echoAt = nil, time.Time{}
+	return time.Time{}
+}
+
+// receiveFromAnotherRun takes a packet from a relay that may have restarted while the device slept. Only the answer to
+// a ping can show that, but replies need no word of the relay's.
+func (c *Conn) receiveFromAnotherRun(now time.Time, frames []byte, handle func(*Conn, hop.Frame)) {
+	for f := range hop.Frames(frames) {
+		if f.IsLetter() {
+			handle(c, f)
+		}
+	}
+	if c.isQuiet {
+		c.Check(now)
+	}
+}
