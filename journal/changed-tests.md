@@ -636,3 +636,9 @@ That reader also judged the forms that earlier second readers had written in pla
 | `TestLiveQueriesTakeTurnsThatNoneCanKeep` demanded that a short live query run with no turn. Every run now waits behind payments, so it demands that even `SELECT 1` waits, where it asked that of a scan | Not yet read |
 | `TestBusyHostsRecoverSoonAfterOneOfThemHasRestarted` and `TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded` were expected to fail. With letters both pass, and they now demand over nine tenths of the share before. Their loads are unchanged | Not yet read |
 | `TestThinRelaysRecoverOnceAPeakHasPassed` demands that its peak fill the relays, which twice the usual load no longer does (88% paid within a second). The peak is now four times the usual load, and the limits are unchanged | Not yet read |
+
+### The last known losses
+
+| Change | Verdict |
+|---|---|
+| `TestARepeatPaysOnceThoughTheUpgradeCutsItsOldBacklogInTwo` was expected to fail. On the same set-up it now demands the refusal, and that the device's next write runs | Not yet read |

@@ -55,9 +55,21 @@ They must go on paying, and send no `made_after`.
 My wrong guess was that a position above the device's last queued commit can't be that commit. The model's seed 12 showed otherwise: a recovery had lost the commit, so the leader didn't know of it.
 Positions up to the last fork are now doubted too.
 
-**What is left.** A level-3 leader noted nothing about a backlog. Suppose that it committed the start of one, and the strand rose before the rest arrived. The rest is then placed by that commit, and only its date can refuse it.
-A repeat in that rest pays twice if its key has been dropped and it has no true date: its device is below level 3, or is a level-3 machine that was paused. The level-3 leader would have paid it twice as well.
-Refusing these would refuse the first keyed write of nearly every old phone, since a phone that pays and sleeps has last heard of its own commit. The model doesn't have this case: its old leaders judge no queued write.
+**A backlog that the rise cuts in two.** A level-3 leader noted nothing about a backlog. Suppose that it committed the start of one, and the strand rose before the rest arrived. The rest was at first placed by that commit, and only its date could refuse it.
+So a repeat there paid twice if its key had been dropped and it had no true date: its device was below level 3, or was a level-3 machine that had been paused. The model doesn't have this case, since its old leaders judge no queued write.
+
+Such a write is byte for byte the next payment of a phone that paid and slept. These were weighed on paper, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Trust the date of level 3, and refuse only earlier devices | That release moves a write's date on by the machine's uptime as it sends it, so a paused machine's is false |
+| Read the backlog's end from the session's floor, or from the gaps between its commits | A refusal for load cuts a message anywhere, and leaves the same row |
+| Look in the key's page for signs of a drop | A page shows what it has kept, and nothing of older keys |
+| Hold the write with `upgrade_required` | It stops the whole outbox, with its unkeyed writes |
+| Place it at its device's admission | Chosen |
+
+**That has a price,** in a strand that is old enough to have dropped a key. A phone that isn't upgraded, joined before the horizon and has last heard of its own queued commit gets `spent` for the keyed writes of one backlog. One below level 3 gets it until it hears of a later commit.
+That will be far commoner than the double payment was. But it is a true answer that its user sees, and the other was a false one that nobody did.
 
 On the real programs, a phone of a54737ec had all ten keyed writes of a backlog refused after a forgetting, behind an unkeyed one that committed, and then went on paying.
 One of b063cec2 had its next four refused too: it can't say that its backlog has ended, and nobody else was committing.

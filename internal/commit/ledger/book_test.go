@@ -225,7 +225,6 @@ func TestNoRepeatOutlivesItsKeyUnnoticedAtTheUpgrade(t *testing.T) {
 
 const faultIsGone = "the fault is gone: have this test demand that, and take the fault out of the manual"
 
-// This test is expected to fail: it passes only for as long as the fault is there. See "What is left" in journal/ledger.md.
 func TestARepeatPaysOnceThoughTheUpgradeCutsItsOldBacklogInTwo(t *testing.T) {
 	d := newDesk(t)
 	d.migrate()
@@ -235,9 +234,35 @@ func TestARepeatPaysOnceThoughTheUpgradeCutsItsOldBacklogInTwo(t *testing.T) {
 	d.store("ada", "the first of the backlog", keytable.Entry{Digest: 1<<40 + 1, Position: 8}, life)
 	d.inherit(founded, 9)
 	repeat := &wire.Transaction{Key: "rent", Program: []byte{1}, UnknownFrom: 9}
-	madeAfter, _ := Queue{LatestCommit: 8, NextMadeAfter: Present, Position: 9}.Place(repeat, true, d.Forgettings.Horizon())
-	if Decide(d.facts("ada", repeat, madeAfter)).Action != Run {
-		t.Error(faultIsGone)
+	queue := Queue{LatestCommit: 8, NextMadeAfter: Present, Joined: 2, Position: 9}
+	decide := func(tx *wire.Transaction) Decision {
+		var madeAfter uint64
+		madeAfter, queue.NextMadeAfter = queue.Place(tx, true, d.Forgettings.Horizon())
+		return Decide(d.facts("ada", tx, madeAfter))
+	}
+	if v := decide(repeat).Verdict; v.GetFailure().Why() != wire.Reason_REASON_KEY_FORGOTTEN {
+		t.Errorf("the repeat got %v", v)
+	}
+	if v := decide(&wire.Transaction{Key: "eggs", Program: []byte{1}, UnknownFrom: 9}).Verdict; v != nil {
+		t.Errorf("the write after the backlog got %v", v)
+	}
+}
+
+func TestAnOldPhonesFirstWriteIsPlacedByWhatCannotBeItsOwnCommit(t *testing.T) {
+	horizon := roster.Forgetting{Position: 15, SpentBy: 1_800_000_000}
+	for name, c := range map[string]struct {
+		joined, known, want uint64
+		dated               int64
+	}{
+		"it has heard of a later commit": {joined: 2, known: 19, want: 19},
+		"it has joined lately":           {joined: 16, known: 18, want: 16},
+		"it has done neither":            {joined: 2, known: 18, want: 2},
+		"a rollback gave that out again": {joined: 2, known: 19, dated: horizon.SpentBy - 1},
+	} {
+		tx := &wire.Transaction{Key: "k", UnknownFrom: c.known + 1, QueuedMs: c.dated * 1000}
+		if got, _ := (Queue{LatestCommit: 18, NextMadeAfter: Present, Joined: c.joined, Position: 20}).Place(tx, true, horizon); got != c.want {
+			t.Errorf("%s: it is placed after %d, want %d", name, got, c.want)
+		}
 	}
 }
 

@@ -51,6 +51,8 @@ type Queue struct {
 	LatestCommit uint64
 	// NextMadeAfter is a position that had committed before its next write was queued, or [Present] if none has been judged at this level.
 	NextMadeAfter uint64
+	// Joined is the position of the device's admission, which none of its writes came before.
+	Joined uint64
 	// Forked is the highest position that a device can have kept from another history, where it may have made commits that this one lacks.
 	// Position is the strand's. A higher one is of commits that a rollback has lost.
 	Forked, Position uint64
@@ -62,15 +64,14 @@ func (q Queue) Place(tx *wire.Transaction, isLast bool, horizon roster.Forgettin
 		return q.NextMadeAfter, q.NextMadeAfter
 	}
 	known := tx.GetUnknownFrom() - 1
-	mayBeLostCommit := known <= q.Forked || known > q.Position
 	switch {
-	case known > q.LatestCommit && !mayBeLostCommit:
+	case tx.GetQueuedMs() != 0 && tx.GetQueuedMs()/1000 < horizon.SpentBy: // a date can't show that a write is new, but can that it is old
+	case known > max(q.LatestCommit, q.Forked) && known <= q.Position:
 		madeAfter = known
-	case mayBeLostCommit && q.NextMadeAfter == Present:
-	// The write before may have been judged at level 3, which noted nothing. A date can't show that a write is new, but can that it is old.
-	case tx.GetQueuedMs() != 0 && tx.GetQueuedMs()/1000 < horizon.SpentBy:
-	default:
+	case q.NextMadeAfter != Present:
 		madeAfter = min(known, q.NextMadeAfter)
+	case known > q.Forked && known <= q.Position: // a leader of level 3 may have begun this backlog, and noted nothing of it
+		madeAfter = min(known, q.Joined)
 	}
 	if isLast {
 		return madeAfter, min(known, q.Position)

@@ -44,7 +44,7 @@ func (h *head) placeInOldQueue(j *job) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	queue := ledger.Queue{LatestCommit: row.GetLatestCommit(), NextMadeAfter: ledger.Present, Position: h.position}
+	queue := ledger.Queue{LatestCommit: row.GetLatestCommit(), NextMadeAfter: ledger.Present, Joined: h.roster.Devices.Get(j.from).Since, Position: h.position}
 	for _, c := range h.Replica.State().Config.GetCouncils() {
 		if council.IsRecovery(c) {
 			queue.Forked = max(queue.Forked, c.GetOrigin())
