@@ -642,3 +642,5 @@ That reader also judged the forms that earlier second readers had written in pla
 | Change | Verdict |
 |---|---|
 | `TestARepeatPaysOnceThoughTheUpgradeCutsItsOldBacklogInTwo` was expected to fail. On the same set-up it now demands the refusal, and that the device's next write runs | Not yet read |
+| `TestARepeatPaysOnceThoughARollbackAndAForgettingComeAtOnce` was expected to fail. On the same set-up it now demands `spent`, one payment, and that the phone's next write runs | Not yet read |
+| The ledger's model has its phones of level 4 send the marks that they have heard, as the real outbox does. Its demands are unchanged | Not yet read |

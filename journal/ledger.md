@@ -121,9 +121,14 @@ Each was found by reading, and then shown on the virtual clock or on the stored 
 | The first keyed write after a recovery was `spent` | The move left the device with no position | It keeps the last that both histories share |
 | The upgrade refused every waiting write if no key was recent | It counted back from now | It counts back from the last key, since only storing one dropped any |
 
-Three other ways to place a write after a rollback were weighed, and none was built. Trusting the date both ways needs no marks, but lets a clock run a write. A leap at each start would make positions jump in every strand.
-Marks alone would refuse a phone with no copy whose outline is old. Marks cost up to 18 bytes for each keyed queued write, in strands that have a forgetting.
-The date has two minutes of slack, since a device notes the time only once a minute. So a rollback and a forgetting that both come within two minutes of a phone's last contact still go unseen, and a repeat pays twice. `TestARepeatPaysOnceThoughARollbackAndAForgettingComeAtOnce` shows that, with and without a copy.
+Three other ways to place a write after a rollback were weighed. Trusting the date both ways needs no marks, but lets a clock run a write. A leap at each start would make positions jump in every strand.
+Marks alone would refuse a phone with no copy whose outline is old, so the first fix was the date. But that needed two minutes of slack, since a device notes the time only once a minute. A rollback and a forgetting that both came within two minutes of a phone's last contact went unseen, and a repeat paid twice.
+
+**Marks alone won in the end.** The objection was only that marks travelled in outlines, which are renewed seldom. They now come wherever a position does, in a verdict or the answer to a query, and the outbox stores the last. The slack is gone, and so is the rule by which a refusal lowered a phone's position.
+In strands that have a forgetting, that costs 10 bytes for each such answer, and up to 26 for each keyed queued write. A leap before each forgetting would have covered devices of earlier levels too, but rests on the voter's clock, which a rollback may take back with the disk.
+
+**What marks can't cover** is a write that has none: one from below level 4, or one that is judged against the upgrade's backdated horizon. Its position is trusted unless its date is before the horizon, which is now checked for every such write, and not only where its own commit hid the position.
+So if a rollback passes unnoticed and keys are then forgotten, an old device with no true date can still pay twice. It sends the same bytes as one that has heard of the forgetting, so the only cure is to refuse all its keyed writes for good. That was not built. An unnoticed rollback already ends [the guarantees](../docs/guarantees.md).
 
 My first form of the last fix freed keys by the latest time at which the last key could have been stored. That frees one which was still live then. A horizon's time must be the earliest that its commit can have had.
 

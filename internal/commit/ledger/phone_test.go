@@ -39,6 +39,7 @@ const (
 type folder struct {
 	holds                        map[uint64]uint64
 	history, heard, latestCommit uint64
+	marks                        []uint64
 	entries                      []entry
 }
 
@@ -51,6 +52,7 @@ type entry struct {
 	*attempt
 	incarnation, sequence, madeAfter, committedAt uint64
 	isDoubt, isCancelled, isWaiting               bool
+	marks                                         []uint64
 	verdict                                       *wire.Verdict
 }
 
@@ -89,13 +91,13 @@ func (w *world) hear(p *phone) {
 		}
 		p.history, p.holds, p.latestCommit = w.history(), maps.Clone(w.holds), min(p.latestCommit, kept)
 	}
-	p.heard = w.position()
+	p.heard, p.marks = w.position(), w.Replica.State().Roster.Forgettings.Marks()
 }
 
 func (w *world) queue(p *phone, a *attempt) {
 	if !slices.ContainsFunc(p.entries, func(e entry) bool { return e.isWaiting && e.name == a.name }) {
 		p.queued++
-		p.entries = append(p.entries, entry{attempt: a, incarnation: p.incarnation, sequence: p.queued, madeAfter: p.heard, isWaiting: true})
+		p.entries = append(p.entries, entry{attempt: a, incarnation: p.incarnation, sequence: p.queued, madeAfter: p.heard, marks: p.marks, isWaiting: true})
 	}
 }
 
@@ -105,7 +107,7 @@ func (w *world) write(p *phone, a *attempt) {
 	p.direct++
 	isLost := a.amount != withdrawal && p.level >= level.Ledger && w.IntN(3) == 0
 	if isLost {
-		p.entries = append(p.entries, entry{attempt: a, incarnation: p.incarnation + 1, sequence: p.direct, madeAfter: p.heard, isDoubt: true, isWaiting: true})
+		p.entries = append(p.entries, entry{attempt: a, incarnation: p.incarnation + 1, sequence: p.direct, madeAfter: p.heard, marks: p.marks, isDoubt: true, isWaiting: true})
 	}
 	if isLost && w.IntN(2) == 0 {
 		return
@@ -179,7 +181,7 @@ func (w *world) outgoing(p *phone, e *entry) *wire.Transaction {
 	}
 	switch {
 	case p.level >= level.Ledger:
-		tx.MadeAfter = &wire.Moment{History: p.history, Position: e.madeAfter}
+		tx.MadeAfter = &wire.Moment{History: p.history, Position: e.madeAfter, Forgettings: e.marks}
 	case p.level < level.Strict || !e.keyed:
 	case p.clock == strandsClock:
 		tx.QueuedMs = e.time.UnixMilli()

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"slices"
-	"time"
 
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -12,12 +11,7 @@ import (
 type Line struct {
 	History, Position uint64
 	Forgettings       roster.Forgettings
-	// Now is the strand's time.
-	Now time.Time
 }
-
-// dateSlack is how far the strand's time, as a device has last noted it, may lag behind the last position that it has heard of.
-const dateSlack = 2 * time.Minute
 
 // Place returns [Facts.MadeAfter] for a transaction. It returns false for a queued write from below level 4, which needs [Queue.Place].
 func (l Line) Place(tx *wire.Transaction, queued bool) (madeAfter uint64, ok bool) {
@@ -28,19 +22,22 @@ func (l Line) Place(tx *wire.Transaction, queued bool) (madeAfter uint64, ok boo
 	if m.GetHistory() == l.History && m.GetPosition() <= l.Position { // a higher one is of commits that a rollback has lost
 		madeAfter = m.GetPosition()
 	}
-	// A rollback that the device hasn't noticed may have given a forgetting a position that it had heard of before.
-	// Its date then shows that. A forgetting whose own is still to come had a fast clock, and says nothing.
-	isDated := tx.GetQueuedMs() != 0 && tx.GetWaitedMs() == 0
-	heardBy := time.UnixMilli(tx.GetQueuedMs()).Add(dateSlack).Unix()
+	// A rollback that the device hasn't noticed may have given a forgetting a position that it had heard of before. So only a mark
+	// shows that a write follows one. Nobody could have had the mark of one that is backdated, so there a date may still refuse.
 	for _, f := range slices.Backward(l.Forgettings) {
 		switch {
-		case slices.Contains(m.GetForgettings(), f.Mark()):
+		case f.Position == 0 || slices.Contains(m.GetForgettings(), f.Mark()):
 			return max(madeAfter, f.Position), true
-		case isDated && f.Position != 0 && heardBy < f.SpentBy && f.SpentBy <= l.Now.Unix():
+		case !f.Backdated || tx.GetWaitedMs() == 0 && isDatedBefore(tx, f):
 			madeAfter = min(madeAfter, f.Position-1)
 		}
 	}
 	return madeAfter, true
+}
+
+// isDatedBefore goes by a date that may be wrong, and so can show only that a write is old.
+func isDatedBefore(tx *wire.Transaction, f roster.Forgetting) bool {
+	return tx.GetQueuedMs() != 0 && tx.GetQueuedMs()/1000 < f.SpentBy
 }
 
 // Queue is what the leader remembers of the outbox of a device below level 4.
@@ -65,7 +62,7 @@ func (q Queue) Place(tx *wire.Transaction, isLast bool, horizon roster.Forgettin
 	}
 	known := tx.GetUnknownFrom() - 1
 	switch {
-	case tx.GetQueuedMs() != 0 && tx.GetQueuedMs()/1000 < horizon.SpentBy: // a date can't show that a write is new, but can that it is old
+	case isDatedBefore(tx, horizon):
 	case known > max(q.LatestCommit, q.Forked) && known <= q.Position:
 		madeAfter = known
 	case q.NextMadeAfter != Present:

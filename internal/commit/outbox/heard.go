@@ -11,11 +11,42 @@ import (
 type heard struct {
 	position atomic.Uint64
 	inRun    atomic.Bool
-	// timeMs is the strand's time as this opening last heard it, or 0.
-	timeMs atomic.Int64
-	// Only the sender touches these.
-	saved       uint64
-	savedTimeMs int64
+	// timeMs is the strand's time, and forgetting the mark of its latest forgetting of keys.
+	timeMs, forgetting lastHeard
+	// Only the sender touches this.
+	saved uint64
+}
+
+// lastHeard is a number that voters tell of. It has a record of its own, and is 0 until this opening hears one.
+type lastHeard struct {
+	atomic.Uint64
+	// Only the sender touches this.
+	saved uint64
+}
+
+// recallHeard returns 0 if the device has never heard one.
+func (o *Outbox) recallHeard(kind byte, last *lastHeard) uint64 {
+	if n := last.Load(); n != 0 {
+		return n
+	}
+	saved, _ := o.Disk.Get(storeKey(o.Strand, kind)) // the write's own entry fails if the disk does
+	if len(saved) < 8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(saved)
+}
+
+func (o *Outbox) saveLastHeard(kind byte, last *lastHeard) {
+	if n := last.Load(); n != last.saved && o.saveRecord(kind, binary.BigEndian.AppendUint64(nil, n)) {
+		last.saved = n
+	}
+}
+
+// HeardOfForgetting notes the mark that has come with an answer, or does nothing for 0. It never waits.
+func (o *Outbox) HeardOfForgetting(mark uint64) {
+	if mark != 0 && o.heard.forgetting.Swap(mark) != mark {
+		o.sender.Kick()
+	}
 }
 
 // timeEvery is how far the strand's time must move to be worth a write.
@@ -26,8 +57,8 @@ func (o *Outbox) NoteTime() {
 	if o.StrandTime == nil {
 		return
 	}
-	if now, known := o.StrandTime(); known && now.Sub(time.UnixMilli(o.heard.timeMs.Load())).Abs() >= timeEvery {
-		o.heard.timeMs.Store(now.UnixMilli())
+	if now, known := o.StrandTime(); known && now.Sub(time.UnixMilli(int64(o.heard.timeMs.Load()))).Abs() >= timeEvery {
+		o.heard.timeMs.Store(uint64(now.UnixMilli()))
 		o.sender.Kick()
 	}
 }
@@ -35,14 +66,7 @@ func (o *Outbox) NoteTime() {
 // heardTime returns a time of the strand's that has passed, in Unix milliseconds, or 0 if the device has never heard one.
 func (o *Outbox) heardTime() int64 {
 	o.NoteTime()
-	if ms := o.heard.timeMs.Load(); ms != 0 {
-		return ms
-	}
-	saved, _ := o.Disk.Get(storeKey(o.Strand, ofTime)) // the write's own entry fails if the disk does
-	if len(saved) < 8 {
-		return 0
-	}
-	return int64(binary.BigEndian.Uint64(saved))
+	return int64(o.recallHeard(ofTime, &o.heard.timeMs))
 }
 
 // Heard notes a position that has committed. It never waits.
@@ -76,9 +100,8 @@ func (o *Outbox) saveHeard() {
 	if position := o.heard.position.Load(); position != o.heard.saved && o.saveRecord(ofHeard, binary.AppendUvarint(nil, position)) {
 		o.heard.saved = position
 	}
-	if ms := o.heard.timeMs.Load(); ms != o.heard.savedTimeMs && o.saveRecord(ofTime, binary.BigEndian.AppendUint64(nil, uint64(ms))) {
-		o.heard.savedTimeMs = ms
-	}
+	o.saveLastHeard(ofTime, &o.heard.timeMs)
+	o.saveLastHeard(ofForgetting, &o.heard.forgetting)
 }
 
 func (o *Outbox) saveRecord(kind byte, value []byte) (saved bool) {

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -24,6 +25,9 @@ func (o *Outbox) noteOrigin(tx *wire.Transaction) {
 	tx.QueuedMs = o.heardTime()
 	if r := o.roster(); r != nil {
 		tx.MadeAfter.Forgettings = r.Forgettings.Marks()
+	}
+	if mark := o.recallHeard(ofForgetting, &o.heard.forgetting); mark != 0 && !slices.Contains(tx.GetMadeAfter().GetForgettings(), mark) {
+		tx.MadeAfter.Forgettings = append(tx.MadeAfter.Forgettings, mark) // a replica may lag, and an outline be old
 	}
 }
 

@@ -184,6 +184,7 @@ const (
 	ofLatestCommit  = 'c'
 	ofTime          = 's'
 	ofHeard         = 'h'
+	ofForgetting    = 'm'
 	ofHistoriesLeft = 'l'
 	ofUncounted     = 'u'
 )

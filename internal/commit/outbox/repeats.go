@@ -117,6 +117,7 @@ func (o *Outbox) lookForRepeat(ctx context.Context, t ticket) {
 
 // NoteVerdict is told of each of the device's transactions before its caller is. The verdict may be nil.
 func (o *Outbox) NoteVerdict(ctx context.Context, tx *wire.Transaction, v *wire.Verdict) {
+	o.HeardOfForgetting(v.GetForgetting())
 	o.NoteTime()                                                                          // a write may be queued when that is no longer known
 	isWithdrawal := len(tx.GetProgram()) == 0 && tx.GetOp() == nil && tx.GetDigest() == 0 // which doesn't learn what has committed
 	tellsOfCommit := v != nil && v.GetFailure() == nil || v.GetFailure().Why() == wire.Reason_REASON_KEY_COMMITTED

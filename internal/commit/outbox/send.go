@@ -291,12 +291,6 @@ func (o *Outbox) record(line *[]uint64, ordinals []uint64, sent *wire.Submit, an
 			if v.GetFailure() != nil && sent.GetTransactions()[i].GetCause() == wire.Cause_CAUSE_DAMAGE {
 				advance(w, event{cause: stopped, why: wire.Cause_CAUSE_DAMAGE})
 			}
-			if at := v.GetPosition(); at != 0 && v.GetFailure().Why() == wire.Reason_REASON_KEY_FORGOTTEN { // or the next write would be refused too
-				if at < o.madeAfter(w).GetPosition() { // the strand has been rolled back
-					o.forgetHeard(at)
-				}
-				o.Heard(at)
-			}
 			advance(w, event{cause: answered, verdict: v})
 			o.amend(w)
 			settled, done = append(settled, w), append(done, ordinals[i])

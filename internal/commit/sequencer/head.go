@@ -323,6 +323,7 @@ func (h *head) answer(j *job, verdict *wire.Verdict, err error) error {
 		return err
 	}
 	h.markUndone(j, verdict)
+	h.tellOfForgetting(j, verdict)
 	if err := h.doubtIfAnothers(j, verdict); err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func (v *Verdicts) Cover(w *wire.QueuedWrite) (bool, error) {
 		return true, nil
 	}
 	facts := ledger.Facts{Write: ledger.WriteOf(tx, true)}
-	line := ledger.Line{History: tx.GetMadeAfter().GetHistory(), Position: ledger.Present, Forgettings: v.roster.Forgettings, Now: v.env.Now}
+	line := ledger.Line{History: tx.GetMadeAfter().GetHistory(), Position: ledger.Present, Forgettings: v.roster.Forgettings}
 	facts.MadeAfter, _ = line.Place(tx, true)
 	err = v.memory.writer.System(func(s programs.System) error {
 		book, err := ledger.OpenBook(s) // the leader may have yet to raise this state's level

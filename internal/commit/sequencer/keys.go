@@ -43,7 +43,7 @@ func (h *head) gather(j *job, member string) (f ledger.Facts, err error) {
 	if f.Write = ledger.WriteOf(j.tx, j.submit.GetOrdered()); j.cancelled && f.Kind == ledger.Attempt {
 		f.Kind = ledger.Cancellation
 	}
-	line := ledger.Line{History: h.Replica.State().History(), Position: h.position, Forgettings: h.roster.Forgettings, Now: h.open.now}
+	line := ledger.Line{History: h.Replica.State().History(), Position: h.position, Forgettings: h.roster.Forgettings}
 	var isPlaced bool
 	if f.MadeAfter, isPlaced = line.Place(j.tx, j.submit.GetOrdered()); !isPlaced {
 		if f.MadeAfter, err = h.placeInOldQueue(j); err != nil {
@@ -106,9 +106,6 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 		h.giveRoomBack(j)
 	}
 	if d.Action == ledger.Recall {
-		if d.Verdict.GetFailure().Why() == wire.Reason_REASON_KEY_FORGOTTEN {
-			d.Verdict.Position = h.position // by which its device places the next
-		}
 		return d.Verdict, nil
 	}
 	switch err := h.measureFullness(j, d.Action == ledger.Refuse || env.Caps.Has(caps.Admin)); {
@@ -147,6 +144,16 @@ func (h *head) recordKey(j *job, member string, facts *ledger.Facts, v *wire.Ver
 		}
 		return nil
 	})
+}
+
+// tellOfForgetting lets the device's next write show that it follows the latest, unless this one did already.
+func (h *head) tellOfForgetting(j *job, v *wire.Verdict) {
+	mark := h.roster.Forgettings.Latest().Mark()
+	if mark != 0 && !slices.Contains(j.tx.GetMadeAfter().GetForgettings(), mark) {
+		if device, known := h.roster.Devices.Find(j.from); known && !device.Removed {
+			v.Forgetting = mark
+		}
+	}
 }
 
 func (h *head) noteForgettings(s programs.System, f roster.Forgettings) error {

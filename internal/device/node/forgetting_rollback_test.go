@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/commit/outbox"
-	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -106,7 +105,6 @@ func TestARepeatPaysOnceThoughAForgettingHasTakenAPositionThatItsPhoneHadHeardOf
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/ledger.md.
 func TestARepeatPaysOnceThoughARollbackAndAForgettingComeAtOnce(t *testing.T) {
 	withEachPhone(t, func(c *cluster, server, phone *device) {
 		_, err := phone.execUnder("rent", increment)
@@ -122,9 +120,8 @@ func TestARepeatPaysOnceThoughARollbackAndAForgettingComeAtOnce(t *testing.T) {
 		server.pad(20)
 		c.net.SetFate(healthy)
 		phone.start()
-		phone.wantOutcome(repeat, outbox.Committed)
-		if n, err := server.count(strand.Fresh); n != 2 {
-			c.Error(faultIsGone, n, err)
-		}
+		phone.wantOutcome(repeat, outbox.Spent)
+		server.awaitFresh(1)
+		phone.wantOutcome(phone.queueUnder("eggs", increment), outbox.Committed)
 	})
 }

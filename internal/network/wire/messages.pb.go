@@ -2383,7 +2383,9 @@ type Verdict struct {
 	UndoneBy    uint64 `protobuf:"varint,30,opt,name=undone_by,json=undoneBy,proto3" json:"undone_by,omitempty"`
 	MaybeUndone bool   `protobuf:"varint,31,opt,name=maybe_undone,json=maybeUndone,proto3" json:"maybe_undone,omitempty"`
 	// With the commit of a request: the first of its actions that failed.
-	FailedPart    *Failure `protobuf:"bytes,70,opt,name=failed_part,json=failedPart,proto3" json:"failed_part,omitempty"`
+	FailedPart *Failure `protobuf:"bytes,70,opt,name=failed_part,json=failedPart,proto3" json:"failed_part,omitempty"`
+	// The mark of the strand's latest forgetting of keys, for the writes that the device makes next. See Moment.
+	Forgetting    uint64 `protobuf:"fixed64,71,opt,name=forgetting,proto3" json:"forgetting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2542,6 +2544,13 @@ func (x *Verdict) GetFailedPart() *Failure {
 		return x.FailedPart
 	}
 	return nil
+}
+
+func (x *Verdict) GetForgetting() uint64 {
+	if x != nil {
+		return x.Forgetting
+	}
+	return 0
 }
 
 // Synced is a voter's word to a device that it has synced an entry. The leader and the followers that the device has named each
@@ -4816,6 +4825,8 @@ type Reply struct {
 	NeedsPieces bool `protobuf:"varint,132,opt,name=needs_pieces,json=needsPieces,proto3" json:"needs_pieces,omitempty"`
 	// To a query: as in a Standing.
 	RestoredAt uint64 `protobuf:"varint,120,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
+	// To a query: as in a Verdict.
+	Forgetting uint64 `protobuf:"fixed64,121,opt,name=forgetting,proto3" json:"forgetting,omitempty"`
 	// To a question about progress: the sender's history, and councils that the asker may lack.
 	History  uint64     `protobuf:"fixed64,30,opt,name=history,proto3" json:"history,omitempty"`
 	Councils []*Council `protobuf:"bytes,31,rep,name=councils,proto3" json:"councils,omitempty"`
@@ -4942,6 +4953,13 @@ func (x *Reply) GetNeedsPieces() bool {
 func (x *Reply) GetRestoredAt() uint64 {
 	if x != nil {
 		return x.RestoredAt
+	}
+	return 0
+}
+
+func (x *Reply) GetForgetting() uint64 {
+	if x != nil {
+		return x.Forgetting
 	}
 	return 0
 }
@@ -5419,7 +5437,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\aflooded\x183 \x01(\bR\aflooded\x12\x1f\n" +
 	"\vrestored_at\x18x \x01(\x04R\n" +
 	"restoredAt\x12!\n" +
-	"\vunwitnessed\x18\x82\x01 \x01(\bR\vunwitnessed\"\xba\x04\n" +
+	"\vunwitnessed\x18\x82\x01 \x01(\bR\vunwitnessed\"\xda\x04\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
@@ -5440,7 +5458,10 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\tundone_by\x18\x1e \x01(\x04R\bundoneBy\x12!\n" +
 	"\fmaybe_undone\x18\x1f \x01(\bR\vmaybeUndone\x129\n" +
 	"\vfailed_part\x18F \x01(\v2\x18.strandline.wire.FailureR\n" +
-	"failedPart\"Q\n" +
+	"failedPart\x12\x1e\n" +
+	"\n" +
+	"forgetting\x18G \x01(\x06R\n" +
+	"forgetting\"Q\n" +
 	"\x06Synced\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12\x19\n" +
@@ -5643,7 +5664,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\acreator\x18\x04 \x01(\fR\acreator\x12\x1d\n" +
 	"\n" +
-	"would_take\x18\x05 \x01(\fR\twouldTake\"\xfe\x03\n" +
+	"would_take\x18\x05 \x01(\fR\twouldTake\"\x9e\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1a\n" +
@@ -5660,7 +5681,10 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"nextFailed\x12\"\n" +
 	"\fneeds_pieces\x18\x84\x01 \x01(\bR\vneedsPieces\x12\x1f\n" +
 	"\vrestored_at\x18x \x01(\x04R\n" +
-	"restoredAt\x12\x18\n" +
+	"restoredAt\x12\x1e\n" +
+	"\n" +
+	"forgetting\x18y \x01(\x06R\n" +
+	"forgetting\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\x06R\ahistory\x124\n" +
 	"\bcouncils\x18\x1f \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\x12\x16\n" +
 	"\x06relays\x18Z \x03(\tR\x06relays\"\t\n" +

@@ -123,7 +123,7 @@ var (
 
 // answer runs each query by itself, with all the limits of a read, until the device's slice of time or the reply is full.
 func (l liveRead) answer(ctx context.Context, r *Reading) (_ *liveAnswer, err error) {
-	a := &liveAnswer{Reply: &wire.Reply{Position: r.Env.Position, Index: r.Snapshot.Index, RestoredAt: r.Snapshot.Roster.Restores.Latest()}, epoch: r.Base.Epoch}
+	a := &liveAnswer{Reply: r.reply(), epoch: r.Base.Epoch}
 	slice := time.Duration(l.asked.GetSliceMs()) * time.Millisecond
 	over := time.Now().Add(min(cmp.Or(slice, protocol.MaxTime), protocol.MaxTime))
 	for i := 0; err == nil && i < len(l.queries) && (i == 0 || time.Now().Before(over)); i++ {

@@ -66,9 +66,9 @@ func (s *Server) Run(ctx context.Context, from ids.Device, program []byte, promi
 	defer r.Release()
 	return s.inTurn(ctx, from, promise, func(ctx context.Context) (*wire.Reply, error) {
 		outcome := s.Device.Pool.Trial(ctx, r.Base, r.Env, program, true, sequencer.Budget)
-		return &wire.Reply{
-			Body: outcome.Results, Position: r.Env.Position, Index: r.Snapshot.Index, RestoredAt: r.Snapshot.Roster.Restores.Latest(), UsedClock: outcome.UsedClock,
-		}, outcome.Err
+		reply := r.reply()
+		reply.Body, reply.UsedClock = outcome.Results, outcome.UsedClock
+		return reply, outcome.Err
 	})
 }
 
@@ -203,4 +203,10 @@ func (s *Server) Outline(ctx context.Context, from ids.Device, call *wire.Call, 
 		}
 		return &wire.Reply{Body: body}, err
 	})
+}
+
+// reply begins an answer to another device, with what that must know of the state.
+func (r *Reading) reply() *wire.Reply {
+	known := r.Snapshot.Roster
+	return &wire.Reply{Position: r.Env.Position, Index: r.Snapshot.Index, RestoredAt: known.Restores.Latest(), Forgetting: known.Forgettings.Latest().Mark()}
 }

@@ -79,7 +79,8 @@ func (t *sessions) Serve(ctx context.Context, pool *engine.Pool, from caller, st
 		d, err = s.tx.Describe(ctx, step.GetDescribe(), sequencer.Budget)
 		body = programs.AppendDescription(nil, d)
 	}
-	reply := &wire.Reply{Body: body, Position: s.reading.Env.Position, Index: s.reading.Snapshot.Index}
+	reply := s.reading.reply()
+	reply.Body = body
 	t.keep(s, len(body))
 	return reply, err
 }

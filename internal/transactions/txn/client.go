@@ -39,11 +39,11 @@ type RemoteClient struct {
 	*member.Strand
 	renewing atomic.Bool
 	dating   atomic.Bool
-	heard    func(position uint64)
+	heard    func(*wire.Reply)
 }
 
-// NewRemoteClient returns a strand's client, which tells heard of the position of each answer.
-func NewRemoteClient(strand *member.Strand, heard func(position uint64)) *RemoteClient {
+// NewRemoteClient returns a strand's client, which tells heard of each answer from a fresh state.
+func NewRemoteClient(strand *member.Strand, heard func(*wire.Reply)) *RemoteClient {
 	return &RemoteClient{Strand: strand, heard: heard}
 }
 
@@ -159,7 +159,7 @@ func (c *RemoteClient) askAmong(ctx context.Context, targets func() []ids.Device
 // noteReply acts on what a voter says of a fresh state.
 func (c *RemoteClient) noteReply(reply *wire.Reply, err error) {
 	if err == nil {
-		c.heard(reply.GetPosition())
+		c.heard(reply)
 		c.renewTime()
 	}
 	c.HeardOfRestore(reply.GetRestoredAt())

@@ -329,13 +329,19 @@ func (s *Submitter) settled(id outbox.ID, answer courier.Answer) {
 		s.own.Judged(answer.Index)
 		if why == nil {
 			s.own.Note(s.indexOf(answer))
-			s.Heard(answer.Verdict.GetPosition())
+			s.heardOf(answer.Verdict.GetPosition())
 		}
 	}
 }
 
-// Heard notes a position that a voter has told of, unless the device has a replica to go by.
-func (s *Submitter) Heard(position uint64) {
+// Heard notes what a voter's answer shows to have committed, for the writes that are made next.
+func (s *Submitter) Heard(reply *wire.Reply) {
+	s.Outbox.HeardOfForgetting(reply.GetForgetting())
+	s.heardOf(reply.GetPosition())
+}
+
+// heardOf notes a position that a voter has told of, unless the device has a replica to go by.
+func (s *Submitter) heardOf(position uint64) {
 	if s.KeepsNoCopy() {
 		s.Outbox.Heard(position)
 	}

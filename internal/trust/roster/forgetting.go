@@ -18,10 +18,15 @@ type Forgetting struct {
 	Position uint64
 	// SpentBy is by the strand's clock, in Unix seconds.
 	SpentBy int64
+	// Backdated says that it was made after its position had committed, so that a device may follow it and never have heard of it.
+	Backdated bool `json:",omitempty"`
 }
 
-// Mark tells it from any other, in any history, and from one that has its position after a rollback.
+// Mark tells it from any other, in any history, and from one that has its position after a rollback. The zero value's is 0.
 func (f Forgetting) Mark() uint64 {
+	if f.Position == 0 {
+		return 0
+	}
 	return xxh3.Hash(binary.AppendVarint(binary.AppendUvarint(nil, f.Position), f.SpentBy))
 }
 
@@ -61,7 +66,7 @@ func (f Forgettings) At(position uint64) (_ Forgetting, ok bool) {
 
 // Once returns the list after an admin's commit has forgotten all that is spent.
 func (f Forgettings) Once(position uint64, now time.Time) Forgettings {
-	return Forgettings{{position, max(now.Unix(), f.Latest().SpentBy)}}
+	return Forgettings{{Position: position, SpentBy: max(now.Unix(), f.Latest().SpentBy)}}
 }
 
 // stepsPerLife is how often a standing order frees keys.
@@ -79,19 +84,19 @@ func (f Forgettings) Step(position uint64, now time.Time, life time.Duration) (_
 	for len(f) > 1 && f[1].SpentBy <= now.Add(-life).Unix() {
 		f = f[1:]
 	}
-	return append(slices.Clone(f), Forgetting{position, now.Unix()}), true
+	return append(slices.Clone(f), Forgetting{Position: position, SpentBy: now.Unix()}), true
 }
 
 func decodeForgettings(stored []*rosterpb.Forgetting) (f Forgettings) {
 	for _, m := range stored {
-		f = append(f, Forgetting{m.GetPosition(), m.GetSpentBy()})
+		f = append(f, Forgetting{m.GetPosition(), m.GetSpentBy(), m.GetBackdated()})
 	}
 	return f
 }
 
 func (f Forgettings) encode() (stored []*rosterpb.Forgetting) {
 	for _, forgetting := range f {
-		stored = append(stored, &rosterpb.Forgetting{Position: forgetting.Position, SpentBy: forgetting.SpentBy})
+		stored = append(stored, &rosterpb.Forgetting{Position: forgetting.Position, SpentBy: forgetting.SpentBy, Backdated: forgetting.Backdated})
 	}
 	return stored
 }

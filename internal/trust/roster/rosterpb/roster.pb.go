@@ -1551,6 +1551,7 @@ type Forgetting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	SpentBy       int64                  `protobuf:"varint,2,opt,name=spent_by,json=spentBy,proto3" json:"spent_by,omitempty"` // Unix seconds
+	Backdated     bool                   `protobuf:"varint,3,opt,name=backdated,proto3" json:"backdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1597,6 +1598,13 @@ func (x *Forgetting) GetSpentBy() int64 {
 		return x.SpentBy
 	}
 	return 0
+}
+
+func (x *Forgetting) GetBackdated() bool {
+	if x != nil {
+		return x.Backdated
+	}
+	return false
 }
 
 // Pool is a pool's table. Package pool explains its fields.
@@ -2337,11 +2345,12 @@ const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\rJoinedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\t\x10\n" +
-	"\"C\n" +
+	"\"a\n" +
 	"\n" +
 	"Forgetting\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x19\n" +
-	"\bspent_by\x18\x02 \x01(\x03R\aspentBy\"\x9a\x01\n" +
+	"\bspent_by\x18\x02 \x01(\x03R\aspentBy\x12\x1c\n" +
+	"\tbackdated\x18\x03 \x01(\bR\tbackdated\"\x9a\x01\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12(\n" +
 	"\x10replace_after_ms\x18\x02 \x01(\x03R\x0ereplaceAfterMs\x12\x1f\n" +
