@@ -132,7 +132,8 @@ So if a rollback passes unnoticed and keys are then forgotten, an old device wit
 
 My first form of the last fix freed keys by the latest time at which the last key could have been stored. That frees one which was still live then. A horizon's time must be the earliest that its commit can have had.
 
-Results are erased only as keys are stored, as they were dropped before. A timer would wake idle strands, and a look at each commit would slow payments with no key, so that is left as a known issue.
+Results were at first erased only as keys were stored, so a strand that got no new ones kept them for good. A timer would wake idle strands, and I had thought that a look at each commit would slow payments with no key. But the look is one comparison of times, and the sweep that follows a forgetting already erased as it went.
+So any write now begins a sweep if the last is a quarter of a life old. Spent keys pile up, and with a life of an hour 20 million would be read four times an hour. Each step therefore puts the next sweep off by 10 s, which bounds the reading to 13 KB a second. A strand with no writes at all erases nothing, and nobody can join it without one.
 
 ## Costs
 

@@ -74,9 +74,11 @@ type Terms struct {
 	Forgettings roster.Forgettings
 }
 
-// tidying lets results stay for a quarter of a life longer, so that few pages are rewritten only to erase them.
+// Grace is how long results may outstay a life, so that few pages are rewritten only to erase them. It is also the time between sweeps.
+func Grace(life time.Duration) time.Duration { return life / 4 }
+
 func (t Terms) tidying() keytable.Tidying {
-	return keytable.Tidying{DropBy: time.Unix(t.Forgettings.Horizon().SpentBy, 0), EraseBy: t.Now, Overdue: t.Now.Add(-t.Life / 4), Erase: erase}
+	return keytable.Tidying{DropBy: time.Unix(t.Forgettings.Horizon().SpentBy, 0), EraseBy: t.Now, Overdue: t.Now.Add(-Grace(t.Life)), Erase: erase}
 }
 
 // maxSurvived bounds the failed statements of one commit that are remembered.
@@ -116,7 +118,7 @@ func LeavesKeyFree(tx *wire.Transaction, f *wire.Failure) bool {
 	return f.GetStatement() > 0 && r.Open(tx.GetProgram()) == nil && r.Mode == programs.ModeCommit && !programs.ShowedAll(tx.GetProgram())
 }
 
-// Sweep is how far a pass over all keys has got, which gives back the room of those that have been forgotten. It is nil if there is none.
+// Sweep is how far a pass over all keys has got, which erases those that are spent and drops those that are forgotten. It is nil if there is none.
 type Sweep []byte
 
 // BeginSweep returns a pass that has yet to take a step.

@@ -120,7 +120,6 @@ func TestARepeatPaysNothingAfterARecoveryFromAPhone(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/ledger.md.
 func TestSpentKeysLoseTheirResultsThoughNoNewKeyFollows(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
 		const secrets = "SELECT count(*) FROM strand_private_key_pages WHERE instr(data, CAST('secret' AS BLOB))"
@@ -128,14 +127,20 @@ func TestSpentKeysLoseTheirResultsThoughNoNewKeyFollows(t *testing.T) {
 		c.must(admin.op(roster.SetKeyLifetime(time.Hour)))
 		_, err := admin.execUnder("k", increment+" RETURNING 'secret'")
 		c.must(err)
-		time.Sleep(3 * time.Hour)
+		time.Sleep(50 * time.Minute)
 		admin.mustExec(increment)
 		if time.Sleep(time.Minute); admin.value(secrets) == int64(0) {
-			c.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+			c.Error("a live key has lost its results")
 		}
-		c.must(admin.op(roster.ForgetKeys()))
+		time.Sleep(time.Hour)
+		admin.stop()
+		admin.start()
+		admin.mustExec(increment)
 		if time.Sleep(time.Minute); admin.value(secrets) != int64(0) {
-			c.Error("the results outlast a forgetting")
+			c.Error("the results outlast their key's life")
+		}
+		if _, err := admin.execUnder("k", increment+" RETURNING 'secret'"); !errors.Is(err, failure.Spent) {
+			c.Error("the repeat gave", err)
 		}
 	})
 }
