@@ -68,7 +68,18 @@ Each has a test in `tests/recovery/oldbackup_test.go`.
 | A power cut during `--overrule` left pages from before the last removals, and a log that is never replayed. The repeat let those devices back in | A checkpoint comes first |
 | A repeat of the command failed on the key that the first had used | The device that recovered goes by its own right |
 
-**A wrong guess.** A phone with no copy tells a key that it doesn't know nothing of removals, and that went unreported. The first fix stopped the recovery, as a copy's refusal does. Two unrelated tests then stopped too, since an outline is renewed only when it is needed, and often lacks a recent admin. With thousands of phones no recovery would end. So only "you were removed" stops it, and the result names the others.
+**A wrong guess.** A phone with no copy tells a key that it doesn't know nothing of removals, and that went unreported. The first fix stopped the recovery, as a copy's refusal does. Two unrelated tests then stopped too, since an outline is renewed only when it is needed, and often lacks a recent admin. With thousands of phones no recovery would end. So at first only "you were removed" stopped it, and the result named the others. That let a removed admin back in whenever the key had been replaced since.
+
+A refusal had two causes, and they needed telling apart. An outline that is older than the key is older than the backup too, and has nothing to tell. So the asker now gives its position, and a phone that doesn't know it says only whether it knows of a later removal. If it does, the recovery stops until the admin answers.
+
+| Option | Why not |
+|---|---|
+| Tell a stranger of the devices that it names | A former member would learn who was removed after it |
+| Have outlines keep replaced keys | They would grow for good, and a thief's key would be told the same |
+| Say whether it knows of any removal at all | One old removal would stop every recovery |
+| Say whether it knows of one after a position | Chosen, and the only one built |
+
+**Cost.** By asking many times, whoever knows the strand and such a phone can find the position of the last removal of an admin's device, though not whose it was. And if thousands of phones know of one, each must be named with `--lost`, as each copy that refuses must be.
 
 Nothing was found with forgotten keys across a backup, or with a pool that had replaced every host since. False answers to `removals` were only read, and not tried.
 

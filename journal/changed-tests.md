@@ -645,3 +645,4 @@ That reader also judged the forms that earlier second readers had written in pla
 | `TestARepeatPaysOnceThoughARollbackAndAForgettingComeAtOnce` was expected to fail. On the same set-up it now demands `spent`, one payment, and that the phone's next write runs | Not yet read |
 | The ledger's model has its phones of level 4 send the marks that they have heard, as the real outbox does. Its demands are unchanged | Not yet read |
 | `TestSpentKeysLoseTheirResultsThoughNoNewKeyFollows` was expected to fail. It now demands that the results stay while the key is live, and go at an unkeyed write an hour later, where it had waited three. It no longer forgets the key, which `TestForgettingGivesBackTheRoomOfAnIdleStrandsKeys` does | Not yet read |
+| `TestARecoveryNamesTheOutlinesThatWouldNotTellItOfRemovals` showed a removed admin let back in. As `TestARecoveryStopsForAnOutlineThatWithholdsARemoval` it demands a refusal on the same set-up, and then the same warning once the admin has answered | Not yet read |

@@ -67,7 +67,7 @@ func TestARefusedBackupOfALaterHistoryLeavesTheCopyAsItWas(t *testing.T) {
 	})
 }
 
-func TestARecoveryNamesTheOutlinesThatWouldNotTellItOfRemovals(t *testing.T) {
+func TestARecoveryStopsForAnOutlineThatWithholdsARemoval(t *testing.T) {
 	inClubWith(t, true, func(c *club) {
 		c.succeeds(c.laptop.Close())
 		thief := c.admit(c.server, c.open(nil), "admin", strandline.JoinOptions{NoCopy: true})
@@ -79,8 +79,28 @@ func TestARecoveryNamesTheOutlinesThatWouldNotTellItOfRemovals(t *testing.T) {
 		time.Sleep(time.Hour)
 		c.shows(c.ben, payments, "[[1]]")
 		c.lose()
-		r := must(c.recoverOn(c.open(nil), withKey(key, "founder")))
+		fresh, o := c.open(nil), withKey(key, "founder")
+		c.fails(errOf(c.recoverOn(fresh, o)), strandline.ErrForbidden, "go on with --lost "+c.phone.Device())
+		o.Lost, o.Remove = append(o.Lost, c.phone.Device()), []string{thief.Member()}
+		r := must(c.recoverOn(fresh, o))
 		if _, untold, _ := strings.Cut(r.Warning, "whom they know to be removed"); !strings.Contains(untold, c.phone.Device()[:8]) {
+			c.Error("it warns:", r.Warning)
+		}
+	})
+}
+
+func TestAnOutlineThatIsOlderThanTheKeyStopsNoRecovery(t *testing.T) {
+	inClubWith(t, true, func(c *club) {
+		c.succeeds(c.laptop.Close())
+		must(c.server.Remove(c.Context(), c.admin.Member()))
+		time.Sleep(time.Hour)
+		c.shows(c.ben, payments, "[[0]]")
+		c.cutOff(c.phone)
+		key := must(c.server.NewRecoveryKey(c.Context())).Key
+		c.backUp()
+		c.lose()
+		c.apart.Clear()
+		if r := must(c.recoverOn(c.open(nil), withKey(key, "founder"))); strings.Contains(r.Warning, c.phone.Device()[:8]) {
 			c.Error("it warns:", r.Warning)
 		}
 	})

@@ -4090,13 +4090,13 @@ func (x *Call) GetLogEntries() *LogAfter {
 	return nil
 }
 
-func (x *Call) GetRemovals() bool {
+func (x *Call) GetRemovals() uint64 {
 	if x != nil {
 		if x, ok := x.Request.(*Call_Removals); ok {
 			return x.Removals
 		}
 	}
-	return false
+	return 0
 }
 
 func (x *Call) GetClose() []byte {
@@ -4241,7 +4241,7 @@ type Call_LogEntries struct {
 }
 
 type Call_Removals struct {
-	Removals bool `protobuf:"varint,8,opt,name=removals,proto3,oneof"` // whom do you know to be removed? The body of the reply is roster.Removals, as JSON
+	Removals uint64 `protobuf:"varint,8,opt,name=removals,proto3,oneof"` // whom do you know to be removed? I know of those up to this position. The body of the reply is roster.Removals, as JSON
 }
 
 type Call_Close struct {
@@ -5610,7 +5610,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\alog_end\x18\x06 \x01(\v2\x19.strandline.wire.LogAfterH\x00R\x06logEnd\x12<\n" +
 	"\vlog_entries\x18\a \x01(\v2\x19.strandline.wire.LogAfterH\x00R\n" +
 	"logEntries\x12\x1c\n" +
-	"\bremovals\x18\b \x01(\bH\x00R\bremovals\x12\x16\n" +
+	"\bremovals\x18\b \x01(\x04H\x00R\bremovals\x12\x16\n" +
 	"\x05close\x18\x1e \x01(\fH\x00R\x05close\x12!\n" +
 	"\vwould_admit\x18  \x01(\tH\x00R\n" +
 	"wouldAdmit\x12\x1d\n" +

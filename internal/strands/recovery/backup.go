@@ -48,7 +48,7 @@ type Backup struct {
 
 type report struct {
 	roster.Removals
-	// refusal says why the device won't tell. An outline is often older than the asker's right, so only [failure.Removed] is evidence.
+	// refusal says why the device won't tell: it knows the asker to be removed, or is of an earlier release.
 	refusal error
 }
 
@@ -186,11 +186,24 @@ func (b *Backup) hear(reports map[ids.Device]report) {
 // untold describes the devices that have refused to tell.
 func (b *Backup) untold(r *roster.Roster) (names []string) {
 	for _, d := range slices.SortedFunc(maps.Keys(b.reports), ids.Device.Compare) {
-		if b.reports[d].refusal != nil && !b.dismisses(r.Devices.Get(d)) {
+		if said := b.reports[d]; (said.refusal != nil || said.Withheld) && !b.dismisses(r.Devices.Get(d)) {
 			names = append(names, r.Describe(d))
 		}
 	}
 	return names
+}
+
+// checkTold fails if a device withholds a removal, until the admin has said to go on without its word.
+func (s Survivor) checkTold(r *roster.Roster) error {
+	withholders := slices.DeleteFunc(slices.SortedFunc(maps.Keys(s.Backup.reports), ids.Device.Compare), func(d ids.Device) bool {
+		return !s.Backup.reports[d].Withheld || s.Backup.dismisses(r.Devices.Get(d)) || slices.Contains(s.Lost, d)
+	})
+	if len(withholders) == 0 {
+		return nil
+	}
+	names, flags := Name(r, withholders)
+	return failure.New(failure.Forbidden, "the strand was not recovered, since somebody has been removed since the backup, and the devices that know who don't take this one for an admin's: %s. "+
+		"Use the newest recovery key and backup. Or ask their users, add --remove for each who no longer belongs, and go on with %s", names, flags)
 }
 
 // maxKeepers bounds the devices that one report can have a survey ask.
@@ -218,7 +231,10 @@ func (s Survivor) askRemovals(ctx context.Context) map[ids.Device]report {
 	if s.Backup == nil {
 		return nil
 	}
-	reports := map[ids.Device]report{}
+	reports, knownTo := map[ids.Device]report{}, max(s.state().Position, 1)
+	if own := s.Backup.Known; own != nil {
+		knownTo = max(knownTo, own.LastRemoval())
+	}
 	s.seek()
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
@@ -226,7 +242,7 @@ func (s Survivor) askRemovals(ctx context.Context) map[ids.Device]report {
 	var asking task.Group
 	for _, d := range s.holders(nil) {
 		asking.Go(func() {
-			reply, err := s.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_Removals{Removals: true}, Warrant: s.warrant()})
+			reply, err := s.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_Removals{Removals: knownTo}, Warrant: s.warrant()})
 			said := report{refusal: err}
 			if err == nil && json.Unmarshal(reply.GetBody(), &said.Removals) == nil || errors.Is(err, failure.Forbidden) || errors.Is(err, failure.Removed) {
 				task.Locked(&mu, func() { reports[d] = said })

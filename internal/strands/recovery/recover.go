@@ -280,6 +280,9 @@ func (s Survivor) startHistory(ctx context.Context, head *replica.Draft, parts b
 	}
 	renew := func(sys programs.System) error { return roster.Recover(sys, s.Self, s.authority(), seat) }
 	if s.Backup != nil {
+		if err := s.checkTold(r); err != nil {
+			return err
+		}
 		var n roster.Renewal
 		if n, result.Removed, err = s.renewal(r); err != nil {
 			return err

@@ -3,6 +3,7 @@ package strand
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/replication/backup"
 	"github.com/strandline/strandline/internal/strands/recovery"
 	"github.com/strandline/strandline/internal/transactions/localtxn"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // ReadForBackup is [Strand.Read] for a device whose copy a recovery would take unasked: an admin's, or one that stores the strand.
@@ -48,14 +50,18 @@ func (h *histories) brief(b *recovery.Backup) {
 	}
 }
 
-// serveRemovals answers from an outline as from a replica, and after the device's own removal too.
+// serveRemovals answers from an outline as from a replica, and after the device's own removal too. An outline may be older
+// than the asker's right, or newer than its end. So a stranger learns whether there is anything to tell, and no more.
 func (r *Router) serveRemovals(from ids.Device, call *wire.Call) (*wire.Reply, error) {
-	members := r.KnownState().Roster
-	if err := members.CheckSurveyor(r.ID, from, call.GetWarrant()); err != nil {
-		return nil, err
-	}
+	members, isRemoved := r.KnownState().Roster, r.Removed() && r.Joined()
 	removals := members.Removals()
-	if self := r.Device.Self.String(); r.Removed() && r.Joined() {
+	switch err := members.CheckSurveyor(r.ID, from, call.GetWarrant()); {
+	case errors.Is(err, failure.Forbidden) && r.Held().Roster == nil: // a copy's refusal stops the recovery by itself
+		removals = roster.Removals{Withheld: isRemoved || members.LastRemoval() > call.GetRemovals()}
+	case err != nil:
+		return nil, err
+	case isRemoved:
+		self := r.Device.Self.String()
 		removals.Devices[self] = max(removals.Devices[self], r.Membership().GetJoinedAt()+1)
 	}
 	body, err := json.Marshal(removals)

@@ -145,7 +145,7 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 		}
 		return r.queries.Step(ctx, from, step, promise)
 	}
-	if call.GetRemovals() {
+	if call.GetRemovals() != 0 {
 		return r.serveRemovals(from, call)
 	}
 	if err := r.CheckSurveyor(from, call.GetWarrant()); err != nil && call.GetProgress() {

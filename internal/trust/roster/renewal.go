@@ -18,6 +18,8 @@ type Removals struct {
 	Members []string          `json:"members"`
 	// Keepers are the storage and admins' devices that remain, of which the other roster may lack some.
 	Keepers []string `json:"keepers"`
+	// Withheld says that there is one which the asker lacks, and has shown no right to be told of.
+	Withheld bool `json:"withheld,omitempty"`
 }
 
 // Removals lists everyone who has been removed. r may be nil.
