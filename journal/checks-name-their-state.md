@@ -64,4 +64,8 @@ The hosts' gap was narrow. Both ops leave three other voters, so it took about s
 
 **What held:** a leaver that leads, with it or another voter killed at four moments, and a recovery while devices are leaving. A second freeze meanwhile, and earlier releases, were only read.
 
-**Left as it is.** A pool's own strand drops a voter with no check, which matters only if an admin has it keep a history. And the digest is part of the op, so a repeat under a key is refused as another transaction once storage has changed. No interface sends such an op under a key.
+**A pool's own strand** dropped a spare voter within any host's report, with no check. That mattered only if a keeper had it keep a history.
+Checking each report would hold it up for 3 s beside a dead host, and refusing one would make its sender look dead. Forbidding a pool a history would leave those that have one.
+So with a history a report only adds voters. Each storing host then looks for a spare one, and sends the `Dismiss` that guests use, with its check. A spare voter stays until that passes. Only this was built.
+
+**Left as it is.** The digest is part of the op, so a repeat under a key is refused as another transaction once storage has changed. No interface sends such an op under a key.

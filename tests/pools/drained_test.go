@@ -1,11 +1,13 @@
 package pools_test
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/device/node"
 )
 
 func (m *machine) drainAndWait() (d strandline.Drain) {
@@ -23,6 +25,26 @@ func TestADrainEndsOnlyOnceThePoolItselfCanSpareTheHost(t *testing.T) {
 		}
 		voters[0].stop()
 		w.is(errOf(voters[1].Drain(w.Context())), strandline.ErrForbidden)
+	})
+}
+
+func TestAPoolThatKeepsAHistoryReplacesItsOwnVotersAndKeepsAllOfIt(t *testing.T) {
+	inPool(t, unnamed(3), func(w *world) {
+		var first strandline.Position
+		w.asKeeper(func(*strandline.Pool) {
+			own := must(w.keeper.Strand("commons"))
+			must(own.KeepHistory(w.Context(), 24*time.Hour))
+			first = must(own.Exec(w.Context(), "CREATE TABLE notes(text)")).Position
+		})
+		for i, old := range w.running() {
+			fresh := w.addHost("", node.HostQuota{})
+			if i > 0 {
+				old.drainAndWait()
+			}
+			old.stop()
+			w.within(3*replaceAfter, "the new host takes its place", func() bool { return fresh.row().Voter && !old.row().Voter })
+		}
+		w.is(must(w.running()[0].Strand("commons")).ExportAt(w.Context(), filepath.Join(w.TempDir(), "then.db"), first), nil)
 	})
 }
 

@@ -119,6 +119,7 @@ func (t *Tender) Join(ctx context.Context, s *strand.Strand, site string) error 
 func (t *Tender) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	work.Go(func() { t.keepReporting(ctx) })
+	work.Go(func() { t.keepDroppingSpares(ctx) })
 	t.repairs.run(ctx)
 	work.Wait()
 }
@@ -187,4 +188,35 @@ func (t *Tender) report(ctx context.Context, s *strand.Strand, last time.Duratio
 	}
 	t.reported.Broadcast()
 	return time.Since(synced), nil
+}
+
+// keepDroppingSpares follows each report, which drops no voter of the pool's own strand if that keeps a history.
+// The check that the others hold all of it may take seconds, for which no report should wait.
+func (t *Tender) keepDroppingSpares(ctx context.Context) {
+	for {
+		select {
+		case <-t.reported.Next():
+		case <-ctx.Done():
+			return
+		}
+		if err := t.dropSpare(ctx); err != nil {
+			t.Device.Logger.Debug("the pool keeps a spare voter for now", "reason", err)
+		}
+	}
+}
+
+func (t *Tender) dropSpare(ctx context.Context) error {
+	_, own, err := t.Pool()
+	if err != nil {
+		return err
+	}
+	r, err := own.Roster()
+	if err != nil || r.Changelog.Keep == 0 || !Stores(own, t.Device.Self) {
+		return err
+	}
+	voters := own.Voters()
+	if _, spare := r.OwnVoters(func(d ids.Device) bool { return slices.Contains(voters, d) }); !spare.IsZero() {
+		return commit(ctx, own, roster.Dismiss(spare))
+	}
+	return nil
 }

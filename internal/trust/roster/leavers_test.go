@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/trust/pool"
 )
 
 // foresee goes by an outline, as a device does.
@@ -65,5 +68,30 @@ func TestHostsTakeStorageOnlyAsItWasChecked(t *testing.T) {
 		w.is(w.do("b", step.op), failure.UpgradeRequired)
 		w.is(w.do("b", early), failure.Conflict)
 		w.ok(w.do("b", w.checked("b", step.op)))
+	}
+}
+
+func TestAPoolWithAHistoryDropsItsOwnVoterOnlyAsItWasChecked(t *testing.T) {
+	w, load := foundWorld(t, caps.Set{}, &pool.Table{ReplaceAfter: time.Hour}), pool.Load{Capacity: 10, Room: 1 << 40, Level: level.Latest}
+	w.raiseLevel()
+	w.ok(w.do("root", KeepChangelog(24*time.Hour)))
+	for _, name := range []string{"a", "b", "c", "d"} {
+		w.ok(w.redeem(name, w.link("root", Offer{Kind: NewHost})))
+		w.ok(w.do(name, JoinPool("", pool.SignConsent(key(name), strand), load)))
+	}
+	for _, name := range []string{"a", "b", "c"} {
+		w.seat(name)
+	}
+	drop, stores := Dismiss(device("a")), func(name string) bool { return w.roster().Devices.Get(device(name)).Storage }
+	w.ok(w.do("b", w.checked("b", drop)))
+	w.ok(w.do("a", Drain(true)))
+	w.seat("d")
+	if w.ok(w.do("a", Report(load))); !stores("a") {
+		t.Fatal("a voter has gone that was needed, or with no check")
+	}
+	w.is(w.do("b", IfHandoverIs(Handover{}, drop)), failure.Conflict)
+	w.is(w.do("root", w.checked("root", drop)), failure.Forbidden)
+	if w.ok(w.do("b", w.checked("b", drop))); stores("a") {
+		t.Error("the spare voter stays")
 	}
 }

@@ -32,6 +32,8 @@ func Drain(draining bool) []byte {
 // ErrNoPool refuses what only a pool can do.
 var ErrNoPool = failure.New(failure.Invalid, "that is an ordinary strand, and no pool")
 
+var errNoHost = failure.New(failure.Forbidden, "this device is not one of the pool's hosts")
+
 func (c *change) joinPool(m *rosterpb.PoolHost) error {
 	site, err := tidyName(m.GetSite())
 	switch listed := c.Pool.Host(c.Actor) != nil; {
@@ -69,7 +71,7 @@ func (c *change) drain(draining bool) error {
 
 func (c *change) changeOwnRow(edit func(*pool.Host)) error {
 	if c.Pool.Host(c.Actor) == nil || c.Devices.Get(c.Actor).NoCopy {
-		return failure.New(failure.Forbidden, "this device is not one of the pool's hosts")
+		return errNoHost
 	}
 	c.Pool = c.Pool.Clone()
 	edit(c.Pool.Host(c.Actor))
@@ -78,7 +80,7 @@ func (c *change) changeOwnRow(edit func(*pool.Host)) error {
 
 // savePool also keeps the pool's own strand on hosts that are well, which so needs no keeper.
 func (c *change) savePool() error {
-	add, drop := c.Pool.OwnVoters(func(d ids.Device) bool { return c.Devices.Get(d).Storage }, c.votes, c.Level)
+	add, drop := c.OwnVoters(c.votes)
 	err := c.saveSettings(c.db)
 	for _, id := range add {
 		if !c.Devices.Get(id).NoCopy {
@@ -86,10 +88,26 @@ func (c *change) savePool() error {
 			err = cmp.Or(err, c.addStorage(id))
 		}
 	}
-	if !drop.IsZero() {
+	if !drop.IsZero() && c.Changelog.Keep == 0 { // or a host must first check who has the history, and send [Dismiss]
 		err = cmp.Or(err, c.setStorage(drop, 0))
 	}
 	return err
+}
+
+// OwnVoters is [pool.Table.OwnVoters] for a strand that is a pool.
+func (r *Roster) OwnVoters(votes func(ids.Device) bool) (add []ids.Device, drop ids.Device) {
+	return r.Pool.OwnVoters(func(d ids.Device) bool { return r.Devices.Get(d).Storage }, votes, r.Level)
+}
+
+// dropOwnVoter does nothing unless the pool can still spare that host.
+func (c *change) dropOwnVoter(host ids.Device) error {
+	if c.Pool.Host(c.Actor) == nil {
+		return errNoHost
+	}
+	if _, drop := c.OwnVoters(c.votes); drop.IsZero() || drop != host {
+		return nil
+	}
+	return c.setStorage(host, 0)
 }
 
 // unlist takes hosts out of a pool's table. Their guests are then moved.

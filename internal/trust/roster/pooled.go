@@ -33,6 +33,7 @@ func SetPool(id ids.Strand, hosts []ids.Device) []byte {
 }
 
 // Dismiss is a pool's [Unseat] and, once that is done, its [Remove]. Either may fail with failure.Overloaded for a while.
+// In the pool's own strand it only takes the storage of a voter that is spare.
 func Dismiss(host ids.Device) []byte {
 	return encode(&rosterpb.Op{Change: &rosterpb.Op_Dismiss{Dismiss: host[:]}})
 }
@@ -113,6 +114,9 @@ func (c *change) admitForPool(used Invitation) error {
 
 func (c *change) dismiss(host []byte) error {
 	id, _ := ids.DeviceFrom(host)
+	if c.Pool != nil && !c.IsPools(id) {
+		return c.dropOwnVoter(id)
+	}
 	if id != c.Actor { // a host that has given up its own storage must still finish leaving
 		if err := c.mayActForPool(c.Actor, c.holds); err != nil {
 			return err

@@ -22,6 +22,7 @@ import (
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/invite"
+	"github.com/strandline/strandline/internal/trust/pool"
 )
 
 // world is one strand's leader, with devices known by name. It starts with the admin "root".
@@ -51,7 +52,9 @@ func relayAt(n byte) string {
 
 func newWorld(t testing.TB) *world { return newWorldWith(t, caps.Set{}) }
 
-func newWorldWith(t testing.TB, defaultCaps caps.Set) *world {
+func newWorldWith(t testing.TB, defaultCaps caps.Set) *world { return foundWorld(t, defaultCaps, nil) }
+
+func foundWorld(t testing.TB, defaultCaps caps.Set, table *pool.Table) *world {
 	writer, err := engine.NewPool("").NewWriter(pages.Empty{})
 	if err != nil {
 		t.Fatal(err)
@@ -61,7 +64,7 @@ func newWorldWith(t testing.TB, defaultCaps caps.Set) *world {
 	w.ok(writer.System(func(s programs.System) error {
 		return Genesis(s, Founding{
 			Strand: strand, Name: "market", MemberName: "root", Device: device("root"), Seat: 1,
-			Consent: SignConsent(key("root"), strand), Relays: []string{relayAt(1)}, Now: w.now, DefaultCaps: defaultCaps,
+			Consent: SignConsent(key("root"), strand), Relays: []string{relayAt(1)}, Now: w.now, DefaultCaps: defaultCaps, Pool: table,
 		})
 	}))
 	return w
@@ -96,7 +99,11 @@ func (w *world) apply(actor string, op []byte) (result []byte, err error) {
 	if !reflect.DeepEqual(before, kept) {
 		w.Fatalf("the roster before the Op changed from %+v to %+v", kept, before)
 	}
-	if loaded := w.roster(); err == nil && fmt.Sprint(o.Roster) != fmt.Sprint(loaded) {
+	loaded := w.roster()
+	if err == nil && fmt.Sprint(o.Roster.Pool) == fmt.Sprint(loaded.Pool) { // within a roster it prints as an address
+		loaded.Pool = o.Roster.Pool
+	}
+	if err == nil && fmt.Sprint(o.Roster) != fmt.Sprint(loaded) {
 		w.Fatalf("refreshing %q gave %+v, and loading %+v", o.Touched, o.Roster, loaded)
 	}
 	return o.Result, err
