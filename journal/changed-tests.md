@@ -496,7 +496,7 @@ Models that had made none of these changes judged them, by reading unless a row 
 | `TestAnOnlyVoterWaitsForARelayThatAnswersWithinTwoSeconds` demands that a commit takes two of the mock's delays, for three | The mark is no longer read first, and a filing takes two there | As strict. The bound is still the least time in which a mark can be taken, so a commit that skips it fails |
 | `TestAnOnlyVoterWaitsOnceForRelaysThatAreGone` is deleted | It demanded the fallback. `TestAStrandOfOneDeviceNeedsNoRelay` allows no wait at all, and `TestAnOnlyVoterWithNoRelayInReachRefusesForGoodAndQueues` has the other strands | As strict. The first allows no wait where the old one allowed 2.5 s, and the second demands the opposite rule |
 | `TestAnOnlyVotersBackupWaitsForTheRelayThatSawItsLaterWork` has the original refuse until its relays are back | It has rebooted with two of three down | Stricter. It adds a refusal, and still demands the commit |
-| `TestAMemberThatSharesARelayWithAMajorityCommits` vouches for an only voter once the upheaval is over | In seed 5 it has lost power, and listed relays stay dead | Was looser: it vouched for every only voter, which would hide one that waits for nothing. It now vouches only for one that refuses while a listed relay is dead or blocked |
+| `TestAMemberThatSharesARelayWithAMajorityCommits` vouches for an only voter once the upheaval is over | In seed 5 it has lost power, and listed relays stay dead | Was looser: it vouched for every only voter, which would hide one that waits for nothing. It now vouches only for one that refuses while a listed relay is dead or blocked. Another reader found that form (18caa6ad) stricter, but still loose: it would hide a voter that waits for every relay though it has not rebooted. See [below](#the-last-known-losses) |
 | `openSaving`, in `tests/history`, vouches for an only voter at its start | Its relay keeps no marks, so the start would wait, and the tests could not roll it back unnoticed | As strict. It changes only the set-up of an unnoticed rollback, and no check |
 | `TestTheFateOfADisk` also demands `Unmarked` | A new field | Stricter |
 | The simulator and `strandlab faults` (`only-voter-rollback`) roll an only voter back | They never did. Their checks are the same | Stricter. These are added faults |
@@ -636,6 +636,8 @@ That reader also judged the forms that earlier second readers had written in pla
 | `TestLiveQueriesTakeTurnsThatNoneCanKeep` demanded that a short live query run with no turn. Every run now waits behind payments, so it demands that even `SELECT 1` waits, where it asked that of a scan | Not yet read |
 | `TestBusyHostsRecoverSoonAfterOneOfThemHasRestarted` and `TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded` were expected to fail. With letters both pass, and they now demand over nine tenths of the share before. Their loads are unchanged | Not yet read |
 | `TestThinRelaysRecoverOnceAPeakHasPassed` demands that its peak fill the relays, which twice the usual load no longer does (88% paid within a second). The peak is now four times the usual load, and the limits are unchanged | Not yet read |
+| `TestAWriteThatLosesItsRelayOnTheWayIsInDoubtAndHoldsNoOtherThere` forbade any warning with the word "disk". A new warning names the relays, and offers `--trust-disk`. The test now demands that one, and forbids any other with the word | As strict. Any warning that blames the disk still fails it, and so now does the lack of the one about relays |
+| `TestAMachineThatIsResumedTwiceRepeatsNoNonceAtARelay` was expected to fail, and now demands that no nonce repeats. `TestPacketOfAnotherVersionIsToldThisOne` and `TestRelayOfAnotherVersionIsExplained` used version 3 as the unknown one, and now use 4 | As strict. The first has the same twins with its demand turned round, and also opens the packet. It covers only connections on which both ends salt. The others still use the first version that is unknown |
 
 ### The last known losses
 
@@ -646,3 +648,4 @@ That reader also judged the forms that earlier second readers had written in pla
 | The ledger's model has its phones of level 4 send the marks that they have heard, as the real outbox does. Its demands are unchanged | Not yet read |
 | `TestSpentKeysLoseTheirResultsThoughNoNewKeyFollows` was expected to fail. It now demands that the results stay while the key is live, and go at an unkeyed write an hour later, where it had waited three. It no longer forgets the key, which `TestForgettingGivesBackTheRoomOfAnIdleStrandsKeys` does | Not yet read |
 | `TestARecoveryNamesTheOutlinesThatWouldNotTellItOfRemovals` showed a removed admin let back in. As `TestARecoveryStopsForAnOutlineThatWithholdsARemoval` it demands a refusal on the same set-up, and then the same warning once the admin has answered | Not yet read |
+| `TestAMemberThatSharesARelayWithAMajorityCommits` vouches for an only voter only if that has also lost power. Its seeds, steps and limits are unchanged, and all pass | Not yet read |

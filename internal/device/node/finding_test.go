@@ -64,6 +64,8 @@ type upheaval struct {
 	emptied *device
 	// troubled is when a relay was first stopped or blocked, by the key that its copies share.
 	troubled map[string]time.Time
+	// rebooted are the devices that have lost power.
+	rebooted []*device
 }
 
 func beginUpheaval(w *world, seed uint64) *upheaval {
@@ -120,7 +122,10 @@ func (h *upheaval) step() {
 		h.Log(d.name, "stops or starts")
 		if d.node == nil {
 			d.start()
-		} else if h.powerOff(d); h.IntN(2) == 0 {
+			break
+		}
+		h.rebooted = append(h.rebooted, d)
+		if h.powerOff(d); h.IntN(2) == 0 {
 			d.start()
 		}
 	case 10:
@@ -276,10 +281,10 @@ func (r *worldRelay) revive() {
 	}
 }
 
-// lacksAWitness reports whether a device is an only voter that refuses for want of a listed relay, which it truly can't reach.
+// lacksAWitness reports whether a device is an only voter that has rebooted, and refuses for want of a listed relay, which it truly can't reach.
 func (h *upheaval) lacksAWitness(d *device) bool {
 	m := d.strand().Membership()
-	if !slices.Equal(council.Devices(m.GetCouncil()), []ids.Device{d.id}) {
+	if !slices.Equal(council.Devices(m.GetCouncil()), []ids.Device{d.id}) || !slices.Contains(h.rebooted, d) {
 		return false
 	}
 	h.mu.Lock()
