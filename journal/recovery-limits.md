@@ -90,6 +90,23 @@ Of the node's suite, 836 tests passed. Two failed, besides that of the key, sinc
 
 The second and third may both go if the newcomer files the voter's signed admission itself. It is running, so it can file again after a relay's restart, and ordinary records would do. But the verdict would have to carry the signature, an idle phone would renew it daily, and one tag holds only 32. That was not tried.
 
+### Smaller rules, none of which is whole
+
+A later model looked for one. These were weighed on paper, and none was built.
+
+| Rule | What it leaves |
+|---|---|
+| Storage lists the newest copies in the record that it files already, under the discovery key of their era. It needs no new record or secret, and serves keys and hosts too | A newcomer who joined after a removal that the admin missed, and any once the record has ended: 72 hours after the voters, or at a relay's restart |
+| The same under the secret of last resort | The same 72 hours. And a removed member learns the ids of later devices |
+| The newest copies file a record themselves, once they miss the voters | An idle one misses them only at its next check, up to half an hour later. Any former member can file too, and have the admin asked to trust a forged copy |
+| They always file one | Every waking phone of a small strand calls three relays |
+| Storage files only the position of the last admission, and `recover` stops if it lacks that. The newcomer is found by the third rule | It needs both mechanisms, and a flag to give up a device that has no name. Every recovery whose newest member has died would stop once |
+
+**One part can't be had without a price.** Take a recovery on a new device, from a backup and a key of today's kind, after a removal that the backup lacks. The voter knows only hashes of that key, and the removed member knows them too. It may also have all that the backup holds.
+So whatever the voter leaves at a relay for that device, the removed member can read. Either it learns the newcomer's id, or the newcomer must come forward, which an idle one does only at its next check. That leaves a choice between telling former members of later devices, waiting half an hour, and a relay that hands out a record only for a key's signature.
+
+The first rule is the cheapest gain, and would keep the commit of the known issue's own test. It would leave the issue open, and needs the prototype's bound on a thief's lists.
+
 ## A thief who keeps the old majority running
 
 A member that has not yet followed opens the admin's link, and its voters answer that this admin has been removed. That is also what it hears when a former admin sends it a link while the true strand works, and [refusing that](consent.md#who-can-say-that-a-recovery-is-true) is what keeps its writes from that admin.
