@@ -128,7 +128,7 @@ Marks alone would refuse a phone with no copy whose outline is old, so the first
 In strands that have a forgetting, that costs 10 bytes for each such answer, and up to 26 for each keyed queued write. A leap before each forgetting would have covered devices of earlier levels too, but rests on the voter's clock, which a rollback may take back with the disk.
 
 **What marks can't cover** is a write that has none: one from below level 4, or one that is judged against the upgrade's backdated horizon. Its position is trusted unless its date is before the horizon, which is now checked for every such write, and not only where its own commit hid the position.
-So if a rollback passes unnoticed and keys are then forgotten, an old device with no true date can still pay twice. It sends the same bytes as one that has heard of the forgetting, so the only cure is to refuse all its keyed writes for good. That was not built. An unnoticed rollback already ends [the guarantees](../docs/guarantees.md).
+So if a rollback passes unnoticed and keys are then forgotten, an old device with no true date can still pay twice. It sends the same bytes as one that has heard of the forgetting, so the only cure is to refuse all its keyed writes for good. That was not built, so it stays a known issue.
 
 My first form of the last fix freed keys by the latest time at which the last key could have been stored. That frees one which was still live then. A horizon's time must be the earliest that its commit can have had.
 

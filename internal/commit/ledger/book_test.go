@@ -266,6 +266,14 @@ func TestAnOldPhonesFirstWriteIsPlacedByWhatCannotBeItsOwnCommit(t *testing.T) {
 	}
 }
 
+// This test is expected to fail: it passes only for as long as the fault is there. The phone heard of position 19 before the rollback.
+func TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesAForgetting(t *testing.T) {
+	queue, horizon := Queue{LatestCommit: 8, NextMadeAfter: 7, Position: 20}, roster.Forgetting{Position: 15, SpentBy: 1_800_000_000}
+	if madeAfter, _ := queue.Place(&wire.Transaction{Key: "rent", UnknownFrom: 20}, true, horizon); madeAfter < horizon.Position {
+		t.Error(faultIsGone)
+	}
+}
+
 // This test is expected to fail: it passes only for as long as the fault is there. Such a phone learns no position from a refusal.
 func TestAnOldPhoneThatOnlyQueuesIsNotRefusedForEver(t *testing.T) {
 	queue, horizon := Queue{LatestCommit: 8, NextMadeAfter: Present, Position: 20}, roster.Forgetting{Position: 15, SpentBy: 1_800_000_000}
