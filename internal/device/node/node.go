@@ -277,19 +277,25 @@ func (n *Node) start() (err error) {
 }
 
 func (n *Node) loadMemberships() error {
-	var damaged error
-	err := n.device.Disk.Scan([]byte{member.MembershipPrefix}, []byte{member.MembershipPrefix + 1}, func(key, value []byte) bool {
-		id, _ := ids.StrandFrom(key[1:])
-		m := new(wire.Membership)
-		if damaged = wire.Unmarshal(value, m); damaged != nil {
-			return false
-		}
+	return n.scanMemberships(func(id ids.Strand, m *wire.Membership) {
 		if m.GetForgotten() {
 			n.left[id] = true
 		} else {
 			n.insert(newSlot(id, m))
 		}
-		return true
+	})
+}
+
+// scanMemberships visits them as the disk has them.
+func (n *Node) scanMemberships(visit func(ids.Strand, *wire.Membership)) error {
+	var damaged error
+	err := n.device.Disk.Scan([]byte{member.MembershipPrefix}, []byte{member.MembershipPrefix + 1}, func(key, value []byte) bool {
+		id, _ := ids.StrandFrom(key[1:])
+		m := new(wire.Membership)
+		if damaged = wire.Unmarshal(value, m); damaged == nil {
+			visit(id, m)
+		}
+		return damaged == nil
 	})
 	if err = errors.Join(err, damaged); err != nil {
 		return fmt.Errorf("read the list of strands: %w", err)
@@ -403,11 +409,12 @@ func (n *Node) close() error {
 		closing.Go(s.Close)
 	}
 	err := closing.Wait()
-	d.Witness.Close()
+	d.Witness.Close(n.relaysToSealAt())
 	err = errors.Join(err, d.Network.Close())
 	n.busy.Wait()
 	d.Donor.Close()
 	d.Pool.Close()
+	n.seal()
 	return errors.Join(err, n.closeDisk())
 }
 

@@ -35,7 +35,10 @@ type Net struct {
 	stray   Stray
 	ports   map[ids.Device]*port
 	records map[[32]byte]map[ids.Device][]byte
-	sent    int
+	// registers are kept for each relay apart, and liars holds the addresses of those that lie about them.
+	registers map[register]uint64
+	liars     sync.Map
+	sent      int
 	// silent says that the relay answers no question about records, and spoken follows each change of that.
 	silent atomic.Bool
 	spoken task.Signal
@@ -43,7 +46,7 @@ type Net struct {
 
 // New returns a network on which every message meets the given fate.
 func New(fate Fate) *Net {
-	return &Net{fate: fate, ports: map[ids.Device]*port{}, records: map[[32]byte]map[ids.Device][]byte{}}
+	return &Net{fate: fate, ports: map[ids.Device]*port{}, records: map[[32]byte]map[ids.Device][]byte{}, registers: map[register]uint64{}}
 }
 
 // SetFate changes what happens to messages sent from now on. Fate is called under the network's lock.

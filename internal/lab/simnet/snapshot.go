@@ -6,13 +6,13 @@ import "maps"
 func (n *Net) SnapshotRecords() (rollBack func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	saved := maps.Clone(n.records)
+	saved, registers := maps.Clone(n.records), maps.Clone(n.registers)
 	for secret, records := range saved {
 		saved[secret] = maps.Clone(records)
 	}
 	return func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.records = saved
+		n.records, n.registers = saved, registers
 	}
 }

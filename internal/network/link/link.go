@@ -219,6 +219,9 @@ type Network interface {
 	Guard(secret [32]byte, mayReplace func(record []byte) bool)
 	// Filed returns nil once a relay has taken the record that was last published there under a guarded secret.
 	Filed(ctx context.Context, secret [32]byte, relay string) error
+	// Swap sets this device's register at one relay to next if it holds old, and returns what it holds then, which the
+	// relay has synced. A register that has never been set holds 0.
+	Swap(ctx context.Context, secret [32]byte, relay string, old, next uint64) (held uint64, err error)
 	// Lookup calls found with each record filed under secret, and its verified publisher, as relays answer.
 	// It returns once a relay has given records, all have answered, or ctx ends.
 	Lookup(ctx context.Context, secret [32]byte, relays []string, found func(publisher ids.Device, record []byte)) error

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 )
@@ -94,4 +95,13 @@ func parseAll(relays []string) (all []Address) {
 		}
 	}
 	return all
+}
+
+// HostPorts names some relays for a person.
+func HostPorts(relays []string) string {
+	var names []string
+	for _, a := range parseAll(relays) {
+		names = append(names, a.HostPort)
+	}
+	return strings.Join(names, ", ")
 }

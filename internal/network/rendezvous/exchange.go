@@ -24,6 +24,7 @@ const MaxRequest = 1100
 const (
 	opPut = iota
 	opGet
+	opSwap
 
 	// A put lists filings, as an answer does: a tag, a size and the sealed record. Its reply counts those refused.
 	// One that a [Version] follows replaces no other record than that, and the reply then ends with the one in its way.
@@ -137,13 +138,13 @@ func getAnswer(ctx context.Context, ask Ask, tags []Tag) ([]byte, error) {
 }
 
 // IsPut reports whether a request would change what a relay holds.
-func IsPut(request []byte) bool { return len(request) > 0 && request[0] == opPut }
+func IsPut(request []byte) bool { return len(request) > 0 && (request[0] == opPut || request[0] == opSwap) }
 
-// IsReceipt reports whether a reply says that a guarded record has been taken. A commit may rest on that, so the
-// record must be on the disk before the reply leaves.
+// IsReceipt reports whether a reply says that a guarded record has been taken, or what a register holds. A commit may
+// rest on that, so the record must be on the disk before the reply leaves.
 func IsReceipt(request cryptobyte.String, reply []byte) bool {
 	var f Filing
-	return IsPut(request) && request.Skip(1) && f.read(&request) && f.Tag.lasts() && len(request) == len(Version{}) && bytes.Equal(reply, []byte{0})
+	return isSwapped(request, reply) || bytes.HasPrefix(request, []byte{opPut}) && request.Skip(1) && f.read(&request) && f.Tag.lasts() && len(request) == len(Version{}) && bytes.Equal(reply, []byte{0})
 }
 
 // Retract makes the receipt with which a message ends say that the relay has no room.
@@ -154,6 +155,8 @@ func (b *Board) Serve(reply []byte, from ids.Device, at fairshare.Source, reques
 	var op uint8
 	if request.ReadUint8(&op) && op == opGet {
 		return b.serveGet(reply, request, now)
+	} else if op == opSwap {
+		return b.serveSwap(reply, from, at, request, now)
 	}
 	var refused byte
 	for f := (Filing{}); op == opPut && f.read(&request); {

@@ -74,7 +74,7 @@ func (x Ending_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ending_Cause.Descriptor instead.
 func (Ending_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{3, 0}
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Mark is the record that a storage node keeps at its relays, to tell later whether its disk has gone back in time.
@@ -164,7 +164,8 @@ type Start struct {
 	// The run, as the machine's memory names it.
 	Token uint64 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
 	// It stays the same from one run to the next only if the disk is known not to have gone back in between.
-	Incarnation   uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation   uint64   `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Sealing       *Sealing `protobuf:"bytes,3,opt,name=sealing,proto3" json:"sealing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +214,148 @@ func (x *Start) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *Start) GetSealing() *Sealing {
+	if x != nil {
+		return x.Sealing
+	}
+	return nil
+}
+
+// Sealing is the seal that a node's last clean stop made, and what has become of it.
+type Sealing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The one that was sealed.
+	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// All must be spent by one incarnation. They are dropped once they have been, or one can't be.
+	Deposits []*Deposit `protobuf:"bytes,2,rep,name=deposits,proto3" json:"deposits,omitempty"`
+	// That incarnation.
+	SpentBy uint64 `protobuf:"fixed64,3,opt,name=spent_by,json=spentBy,proto3" json:"spent_by,omitempty"`
+	// Deposits that can prove nothing for this disk, but could for an earlier state of it.
+	Leftovers []*Deposit `protobuf:"bytes,4,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
+	// A seat has spoken on its operator's word while one of all those was unspent.
+	Vouched       bool `protobuf:"varint,5,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sealing) Reset() {
+	*x = Sealing{}
+	mi := &file_strandline_wire_witness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sealing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sealing) ProtoMessage() {}
+
+func (x *Sealing) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_wire_witness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sealing.ProtoReflect.Descriptor instead.
+func (*Sealing) Descriptor() ([]byte, []int) {
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Sealing) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Sealing) GetDeposits() []*Deposit {
+	if x != nil {
+		return x.Deposits
+	}
+	return nil
+}
+
+func (x *Sealing) GetSpentBy() uint64 {
+	if x != nil {
+		return x.SpentBy
+	}
+	return 0
+}
+
+func (x *Sealing) GetLeftovers() []*Deposit {
+	if x != nil {
+		return x.Leftovers
+	}
+	return nil
+}
+
+func (x *Sealing) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
+}
+
+// Deposit is a number that a node has left in its register at a relay.
+type Deposit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Relay         string                 `protobuf:"bytes,1,opt,name=relay,proto3" json:"relay,omitempty"`
+	Number        uint64                 `protobuf:"fixed64,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deposit) Reset() {
+	*x = Deposit{}
+	mi := &file_strandline_wire_witness_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deposit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deposit) ProtoMessage() {}
+
+func (x *Deposit) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_wire_witness_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
+func (*Deposit) Descriptor() ([]byte, []int) {
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Deposit) GetRelay() string {
+	if x != nil {
+		return x.Relay
+	}
+	return ""
+}
+
+func (x *Deposit) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Lineage is what a node stores about its marks.
 type Lineage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -256,7 +399,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_strandline_wire_witness_proto_msgTypes[2]
+	mi := &file_strandline_wire_witness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +411,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_witness_proto_msgTypes[2]
+	mi := &file_strandline_wire_witness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +424,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{2}
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lineage) GetId() uint64 {
@@ -422,7 +565,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_strandline_wire_witness_proto_msgTypes[3]
+	mi := &file_strandline_wire_witness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +577,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_witness_proto_msgTypes[3]
+	mi := &file_strandline_wire_witness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +590,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{3}
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ending) GetSalt() uint64 {
@@ -495,7 +638,7 @@ type Attendance struct {
 
 func (x *Attendance) Reset() {
 	*x = Attendance{}
-	mi := &file_strandline_wire_witness_proto_msgTypes[4]
+	mi := &file_strandline_wire_witness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +650,7 @@ func (x *Attendance) String() string {
 func (*Attendance) ProtoMessage() {}
 
 func (x *Attendance) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_witness_proto_msgTypes[4]
+	mi := &file_strandline_wire_witness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +663,7 @@ func (x *Attendance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attendance.ProtoReflect.Descriptor instead.
 func (*Attendance) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{4}
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Attendance) GetChange() uint32 {
@@ -624,7 +767,7 @@ type OwnTickets struct {
 
 func (x *OwnTickets) Reset() {
 	*x = OwnTickets{}
-	mi := &file_strandline_wire_witness_proto_msgTypes[5]
+	mi := &file_strandline_wire_witness_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +779,7 @@ func (x *OwnTickets) String() string {
 func (*OwnTickets) ProtoMessage() {}
 
 func (x *OwnTickets) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_witness_proto_msgTypes[5]
+	mi := &file_strandline_wire_witness_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +792,7 @@ func (x *OwnTickets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnTickets.ProtoReflect.Descriptor instead.
 func (*OwnTickets) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{5}
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OwnTickets) GetTickets() []*OwnTicket {
@@ -698,7 +841,7 @@ type OwnTicket struct {
 
 func (x *OwnTicket) Reset() {
 	*x = OwnTicket{}
-	mi := &file_strandline_wire_witness_proto_msgTypes[6]
+	mi := &file_strandline_wire_witness_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +853,7 @@ func (x *OwnTicket) String() string {
 func (*OwnTicket) ProtoMessage() {}
 
 func (x *OwnTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_witness_proto_msgTypes[6]
+	mi := &file_strandline_wire_witness_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +866,7 @@ func (x *OwnTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnTicket.ProtoReflect.Descriptor instead.
 func (*OwnTicket) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{6}
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OwnTicket) GetStrand() []byte {
@@ -752,10 +895,20 @@ const file_strandline_wire_witness_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
-	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\"?\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\"s\n" +
 	"\x05Start\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xae\x04\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x122\n" +
+	"\asealing\x18\x03 \x01(\v2\x18.strandline.wire.SealingR\asealing\"\xce\x01\n" +
+	"\aSealing\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x124\n" +
+	"\bdeposits\x18\x02 \x03(\v2\x18.strandline.wire.DepositR\bdeposits\x12\x19\n" +
+	"\bspent_by\x18\x03 \x01(\x06R\aspentBy\x126\n" +
+	"\tleftovers\x18\x04 \x03(\v2\x18.strandline.wire.DepositR\tleftovers\x12\x18\n" +
+	"\avouched\x18\x05 \x01(\bR\avouched\"7\n" +
+	"\aDeposit\x12\x14\n" +
+	"\x05relay\x18\x01 \x01(\tR\x05relay\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x06R\x06number\"\xae\x04\n" +
 	"\aLineage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05rival\x18\x02 \x01(\x06R\x05rival\x12\x14\n" +
@@ -833,36 +986,41 @@ func file_strandline_wire_witness_proto_rawDescGZIP() []byte {
 }
 
 var file_strandline_wire_witness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_strandline_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_strandline_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_strandline_wire_witness_proto_goTypes = []any{
 	(Ending_Cause)(0),  // 0: strandline.wire.Ending.Cause
 	(*Mark)(nil),       // 1: strandline.wire.Mark
 	(*Start)(nil),      // 2: strandline.wire.Start
-	(*Lineage)(nil),    // 3: strandline.wire.Lineage
-	(*Ending)(nil),     // 4: strandline.wire.Ending
-	(*Attendance)(nil), // 5: strandline.wire.Attendance
-	(*OwnTickets)(nil), // 6: strandline.wire.OwnTickets
-	(*OwnTicket)(nil),  // 7: strandline.wire.OwnTicket
-	(*Stamp)(nil),      // 8: strandline.wire.Stamp
-	(*Council)(nil),    // 9: strandline.wire.Council
-	(*Claim)(nil),      // 10: strandline.wire.Claim
-	(*Membership)(nil), // 11: strandline.wire.Membership
+	(*Sealing)(nil),    // 3: strandline.wire.Sealing
+	(*Deposit)(nil),    // 4: strandline.wire.Deposit
+	(*Lineage)(nil),    // 5: strandline.wire.Lineage
+	(*Ending)(nil),     // 6: strandline.wire.Ending
+	(*Attendance)(nil), // 7: strandline.wire.Attendance
+	(*OwnTickets)(nil), // 8: strandline.wire.OwnTickets
+	(*OwnTicket)(nil),  // 9: strandline.wire.OwnTicket
+	(*Stamp)(nil),      // 10: strandline.wire.Stamp
+	(*Council)(nil),    // 11: strandline.wire.Council
+	(*Claim)(nil),      // 12: strandline.wire.Claim
+	(*Membership)(nil), // 13: strandline.wire.Membership
 }
 var file_strandline_wire_witness_proto_depIdxs = []int32{
-	8,  // 0: strandline.wire.Lineage.runs:type_name -> strandline.wire.Stamp
-	4,  // 1: strandline.wire.Lineage.endings:type_name -> strandline.wire.Ending
-	8,  // 2: strandline.wire.Lineage.origin:type_name -> strandline.wire.Stamp
-	0,  // 3: strandline.wire.Ending.cause:type_name -> strandline.wire.Ending.Cause
-	9,  // 4: strandline.wire.Attendance.council:type_name -> strandline.wire.Council
-	10, // 5: strandline.wire.Attendance.claims:type_name -> strandline.wire.Claim
-	9,  // 6: strandline.wire.Attendance.pending:type_name -> strandline.wire.Council
-	7,  // 7: strandline.wire.OwnTickets.tickets:type_name -> strandline.wire.OwnTicket
-	11, // 8: strandline.wire.OwnTicket.membership:type_name -> strandline.wire.Membership
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	3,  // 0: strandline.wire.Start.sealing:type_name -> strandline.wire.Sealing
+	4,  // 1: strandline.wire.Sealing.deposits:type_name -> strandline.wire.Deposit
+	4,  // 2: strandline.wire.Sealing.leftovers:type_name -> strandline.wire.Deposit
+	10, // 3: strandline.wire.Lineage.runs:type_name -> strandline.wire.Stamp
+	6,  // 4: strandline.wire.Lineage.endings:type_name -> strandline.wire.Ending
+	10, // 5: strandline.wire.Lineage.origin:type_name -> strandline.wire.Stamp
+	0,  // 6: strandline.wire.Ending.cause:type_name -> strandline.wire.Ending.Cause
+	11, // 7: strandline.wire.Attendance.council:type_name -> strandline.wire.Council
+	12, // 8: strandline.wire.Attendance.claims:type_name -> strandline.wire.Claim
+	11, // 9: strandline.wire.Attendance.pending:type_name -> strandline.wire.Council
+	9,  // 10: strandline.wire.OwnTickets.tickets:type_name -> strandline.wire.OwnTicket
+	13, // 11: strandline.wire.OwnTicket.membership:type_name -> strandline.wire.Membership
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_strandline_wire_witness_proto_init() }
@@ -878,7 +1036,7 @@ func file_strandline_wire_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_wire_witness_proto_rawDesc), len(file_strandline_wire_witness_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -84,6 +84,7 @@ func (s *Seat) stake(ctx context.Context, seat, disk uint64) (*wire.Claim, error
 	return claim, s.RememberWithin(ctx, func(m *wire.Membership) {
 		if m.GetSeat() == seat {
 			m.Claims, m.ClaimedAs = wire.Claims(m.GetClaims()).With(claim).Trimmed(s.seatIsGone), claim.GetIncarnation()
+			m.SeatIncarnation = ids.Nonce() // or a seal could let it speak under this claim, which may yet lose
 		}
 	})
 }

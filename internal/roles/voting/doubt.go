@@ -17,12 +17,13 @@ import (
 )
 
 // A voter is in doubt when its disk may have forgotten what its seat promised. Any start may follow a rollback or a
-// clone, so a voter that starts votes only on one of four proofs:
+// clone, so a voter that starts votes only on one of five proofs:
 //
 //  1. The machine's memory shows that the disk is as the last run left it (see package witness).
-//  2. All the voters have answered its roll call, and saved its claim.
-//  3. A majority of the others has given it a new seat, which has promised nothing.
-//  4. Its operator has vouched for the disk.
+//  2. Relays show that it is as a clean stop left it, and that no other copy has carried on from there: it spends its seal.
+//  3. All the voters have answered its roll call, and saved its claim.
+//  4. A majority of the others has given it a new seat, which has promised nothing.
+//  5. Its operator has vouched for the disk.
 //
 // Why a roll call is proof: each voter saves the claim, and so stops hearing the seat's earlier holders, before it reads
 // its answer. Whatever those have helped to commit or elect, or still can, is therefore on a majority by the time of the
@@ -106,10 +107,10 @@ func (s *Seat) Reclaim(ctx context.Context) {
 	}
 }
 
-// outdated reports whether the disk's id or the voters have changed since the latest roll call began.
+// outdated reports whether the disk's id or the voters have changed since the latest roll call began, or a seal has been spent.
 func (s *Seat) outdated() bool {
 	last := s.latest.Load()
-	return last != nil && (last.disk != s.Device.Witness.Disk() || council.Compare(last.voters, s.Courier.Voters()) != 0)
+	return last != nil && (last.disk != s.Device.Witness.Disk() || council.Compare(last.voters, s.Courier.Voters()) != 0 || s.inherits(s.Membership()))
 }
 
 // MayReclaimNow reports whether another roll call is likely to do better than the latest.
@@ -157,6 +158,10 @@ func (s *Seat) reclaim(ctx context.Context) {
 		return
 	}
 	w := s.Device.Witness
+	if s.unseal(ctx) {
+		s.latest.Store(nil)
+		return
+	}
 	before, disk, voters := s.Membership(), w.Disk(), s.Courier.Voters()
 	fate := w.FateOf(before.GetSeatDisk())
 	standing := s.copyOf(before.GetSeatDisk(), voters)

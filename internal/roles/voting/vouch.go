@@ -37,7 +37,7 @@ func (s *Seat) AwaitsOperator() bool {
 	return s.isOnlyVoter() && s.InDoubt() && !s.accused() && s.Device.Witness.FateOf(s.Membership().GetSeatDisk()).Change == store.Copied
 }
 
-// accused reports whether a seal, mark, stamp or claim shows that the seat has been further on than this disk, or has another holder.
+// accused reports whether a nameplate, mark, stamp or claim shows that the seat has been further on than this disk, or has another holder.
 func (s *Seat) accused() bool {
 	m, w := s.Membership(), s.Device.Witness
 	return w.FateOf(m.GetSeatDisk()).Change == store.Replaced || s.isSuperseded(m)
@@ -84,6 +84,9 @@ func (s *Seat) Vouch(ctx context.Context) (vouched bool, err error) {
 		return false, nil
 	case s.accused():
 		return false, errAccused
+	}
+	if err := w.Vouched(ctx); err != nil {
+		return false, err
 	}
 	// The seat goes on under its last claim, so that a later one by another copy still stops it. Only a moved folder can't.
 	if last := s.claims().On(before.GetSeat()); last != nil && last.GetDisk() != disk {

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/replication/quota"
 	"github.com/strandline/strandline/internal/sql/engine"
 )
@@ -32,6 +33,8 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 		"until it has caught up with a majority of the storage members, or all of them are running. "+
 		"If they are gone for good, or most were restored from old backups, an admin can run `strandline recover`")
 	warn(len(awaited) > 0, "%s. %s", courier.Wait{Awaited: awaited}.Explain("this device"), courier.VouchAdvice)
+	relays := s.seat.AwaitedRelays()
+	warn(len(awaited) > 0 && len(relays) > 0, "this device stopped cleanly, so it also votes again as soon as it hears from the relays that hold its seal: %s", relayaddr.HostPorts(relays))
 	warn(s.seat.AwaitsLog(), "this device has restarted, and helps to elect no leader that lacks the entries which another storage device then had. %s", courier.VouchAdvice)
 	warn(s.seat.BelowFloor() && m.GetFloorAfterLoss(), "this device's disk is an old one, and it waits for the entries that another storage device has. Bring every storage device online")
 	warn(s.seat.AwaitsOperator(), "this device is the only storage, and its folder has been moved or restored. It votes once every relay of the strands "+

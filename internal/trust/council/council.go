@@ -74,6 +74,9 @@ func Has(c *wire.Council, d ids.Device) bool {
 	return slices.ContainsFunc(c.GetDevices(), func(b []byte) bool { return bytes.Equal(b, d[:]) })
 }
 
+// IsOnly reports whether d votes in c, and nobody else does.
+func IsOnly(c *wire.Council, d ids.Device) bool { return len(c.GetDevices()) == 1 && Has(c, d) }
+
 // Majority is the number of voters that can act for c.
 func Majority(c *wire.Council) int { return len(c.GetDevices())/2 + 1 }
 

@@ -45,7 +45,7 @@ func TestAFolderWithNoLineageKeepsItsMarksUnlessItIsCopied(t *testing.T) {
 			if kept := w.marks.firstLineage == first; kept != test.kept {
 				t.Error("it looks for the marks of its first id:", kept)
 			}
-			w.Close()
+			w.Close(nil)
 			must(t, disk.Close())
 		})
 	}

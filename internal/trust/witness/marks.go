@@ -39,6 +39,7 @@ type Rendezvous interface {
 	Guard(secret [32]byte, mayReplace func(record []byte) bool)
 	Relays(strand ids.Strand) []link.RelayState
 	Filed(ctx context.Context, secret [32]byte, relay string) error
+	Swap(ctx context.Context, secret [32]byte, relay string, old, next uint64) (held uint64, err error)
 	Lookup(ctx context.Context, secret [32]byte, relays []string, found func(publisher ids.Device, record []byte)) error
 }
 
@@ -164,6 +165,7 @@ func (w *Witness) Start(network Rendezvous, awake func(context.Context) error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.network, m.awake = network, awake
+	m.startSpending()
 	if !w.Settled() {
 		w.counter.Kick()
 	}
@@ -445,16 +447,17 @@ func (m *marks) file(stopped bool) (secret [32]byte, relays []string) {
 	return secret, relays
 }
 
-func (m *marks) close() {
+func (m *marks) close(sealAt []string) {
 	m.mu.Lock()
 	m.cancel()
 	m.mu.Unlock()
 	m.askers.Wait()
 	m.publisher.Close()
+	var filing sync.WaitGroup
+	filing.Go(func() { m.deposit(sealAt) })
 	relays := m.publish(context.Background(), lastMarkTime, true)
 	ctx, cancel := context.WithTimeout(context.Background(), lastMarkTime)
 	defer cancel()
-	var filing sync.WaitGroup
 	for _, address := range relays {
 		filing.Go(func() { m.awaitLastMark(ctx, address) })
 	}

@@ -64,6 +64,7 @@ func (w *Witness) announce(slate Slate, trusted bool) error {
 		return err
 	}
 	found := Note{Token: last.GetToken(), Folder: w.disk.DiskID(), Synced: w.disk.Synced()}
+	w.sealing.load(last.GetSealing(), trusted)
 	w.start.slate, w.start.note = slate, Note{Token: w.run, Folder: found.Folder, Synced: found.Synced}
 	w.start.incarnation, w.start.trusted = ids.Nonce(), trusted
 	if trusted {
@@ -100,7 +101,7 @@ func (n Note) proves(disk Note) bool {
 // startBatch is for step 3.
 func (w *Witness) startBatch() *store.Batch {
 	batch := w.disk.NewBatch()
-	batch.Set(startKey, wire.Marshal(&wire.Start{Token: w.run, Incarnation: w.start.incarnation}))
+	batch.Set(startKey, wire.Marshal(&wire.Start{Token: w.run, Incarnation: w.start.incarnation, Sealing: w.sealing.record()}))
 	w.PutDisk(batch)
 	return batch
 }
@@ -117,6 +118,16 @@ func (w *Witness) settle() error {
 	}
 	s.settled.Store(true)
 	return nil
+}
+
+// name replaces the token on the slate.
+func (s *start) name(token uint64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.note.Token = token; s.slate == nil {
+		return nil
+	}
+	return s.slate.Write(s.note)
 }
 
 // synced follows each sync of the disk.

@@ -2,7 +2,8 @@
 //
 // Each keeps a counter on its disk, and raises it as it works. It stamps its messages with the count, and leaves it in a
 // mark at its relays. A member that starts from a lower count than a peer or a relay has seen was rolled back, even if
-// its disk looks untouched. Those can only accuse a disk. What shows one to be sound is the machine's memory, its [Slate].
+// its disk looks untouched. Those can only accuse a disk. What shows one to be sound is the machine's memory, its [Slate],
+// or the seal that a clean stop leaves at relays.
 package witness
 
 import (
@@ -59,6 +60,7 @@ type Witness struct {
 	inherited bool
 	counter   *task.Worker
 	start     start
+	sealing   sealing
 	raising   task.LongLock
 
 	// count and saved are as the disk has them.
@@ -139,7 +141,8 @@ func HasRun(disk *store.Store) (bool, error) {
 }
 
 // Close stops the counter, and tells the relays that the node has stopped. The network must still be open.
-func (w *Witness) Close() {
+// It makes the deposits for [Witness.Seal] at some of sealAt, which are given best first.
+func (w *Witness) Close(sealAt []string) {
 	w.counter.Close()
 	if !w.disk.Full() {
 		w.mu.Lock()
@@ -147,7 +150,7 @@ func (w *Witness) Close() {
 		w.mu.Unlock()
 		w.save() // what happened since the counter's last turn
 	}
-	w.marks.close()
+	w.marks.close(sealAt)
 }
 
 // load leaves record as it is if the key has no value.

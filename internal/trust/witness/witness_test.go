@@ -29,7 +29,7 @@ func open(t *testing.T, fs vfs.FS) *Witness {
 	must(t, err)
 	w, err := Open(Options{Disk: disk, Now: time.Now, Logger: slog.New(slog.DiscardHandler), Changed: func() {}})
 	must(t, err)
-	t.Cleanup(func() { w.Close(); must(t, disk.Close()) })
+	t.Cleanup(func() { w.Close(nil); must(t, disk.Close()) })
 	return w
 }
 
@@ -127,7 +127,7 @@ func TestACountThatMayOnlyBeCachedAccusesNobody(t *testing.T) {
 			t.Error("a power cut passed as", got)
 		}
 		failing.Store(false)
-		troubled.Close()
+		troubled.Close(nil)
 		must(t, disk.Close())
 	})
 }
