@@ -99,7 +99,7 @@ func TestLaptopsThatTakeTurnsCommitInEachSpell(t *testing.T) {
 	runRelayed(t, 3, nil, func(c *cluster, _ *relays) {
 		c.devices[2].shutDown()
 		for n := range int64(6) {
-			off, on := c.devices[(n+1)%3], c.devices[(n+2)%3]
+			off, on := c.devices[(2*n+1)%3], c.devices[(2*n+2)%3]
 			off.shutDown()
 			on.start()
 			on.mustExec(increment)

@@ -131,6 +131,9 @@ func (s *Seat) Start(seat uint64) (started bool) {
 	s.voter.Store(v)
 	v.group.Greet()
 	s.reachFloor()
+	if state.Seat(seat).GetVoting() && s.Courier.Furthest() > state.Index { // as [Seat.Heard] would have, had the seat been occupied
+		v.group.Wake()
+	}
 	if s.isOnlyVoter() && s.askers.anyLive() { // its tenure waits for a relay, which the next probe may leave no time for
 		v.group.Wake()
 	}

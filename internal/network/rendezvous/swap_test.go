@@ -1,0 +1,57 @@
+package rendezvous
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+)
+
+func TestARegisterChangesOnlyFromTheNumberThatItHolds(t *testing.T) {
+	var board, restarted Board
+	var requests [][]byte
+	swap := func(b *Board, by ids.Device, old, next, want uint64) {
+		t.Helper()
+		held, err := Swap(t.Context(), func(_ context.Context, request []byte) ([]byte, error) {
+			requests = append(requests, request)
+			b.Serve(nil, by, 0, request, time.Now()) // the first reply is lost
+			reply := b.Serve(nil, by, 0, request, time.Now())
+			if !IsPut(request) || !IsReceipt(request, reply) {
+				t.Error("a relay would answer that before it had synced")
+			}
+			return reply, nil
+		}, Secret{31: 1}, ids.Device{9}, old, next)
+		if held != want || err != nil {
+			t.Fatalf("a swap of %d for %d left %d, %v", old, next, held, err)
+		}
+	}
+	owner, stranger := ids.Device{1}, ids.Device{2}
+	swap(&board, owner, 5, 6, 0)
+	swap(&board, owner, 0, 1, 1)
+	swap(&board, stranger, 1, 7, 0)
+	swap(&board, owner, 1, 2, 2)
+	swap(&board, owner, 1, 3, 2)
+	board.Serve(nil, owner, 0, requests[1], time.Now()) // it comes late
+	restarted.Restore(board.Changes(), time.Now())
+	swap(&restarted, owner, 1, 3, 2)
+}
+
+func TestOnlyASavedSwapCounts(t *testing.T) {
+	var board Board
+	for want, answer := range map[error]func([]byte) []byte{
+		ErrNoRegisters: func([]byte) []byte { return board.Serve(nil, ids.Device{1}, 0, []byte{opSwap + 1}, time.Now()) },
+		errMalformed:   func([]byte) []byte { return nil },
+		ErrNoRoom: func(request []byte) []byte {
+			reply := board.Serve(nil, ids.Device{1}, 0, request, time.Now())
+			Retract(reply)
+			return reply
+		},
+	} {
+		ask := func(_ context.Context, request []byte) ([]byte, error) { return answer(request), nil }
+		if _, err := Swap(t.Context(), ask, Secret{}, ids.Device{9}, 0, 1); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
