@@ -60,7 +60,7 @@ func (n *Node) Doctor(ctx context.Context) []Finding {
 		findings = append(relayFindings("", n.node().Network().Relays(ids.Strand{})),
 			Finding{Severity: Healthy, Summary: "The node is running, and is in no strand yet.", Advice: "Create one, or join one with an invitation."})
 	}
-	findings = slices.Concat(findings, n.memoryFindings(), n.stuckFindings())
+	findings = slices.Concat(findings, n.memoryFindings(), n.sealFindings(), n.stuckFindings())
 	if at, lately := n.node().Salvaged(); lately {
 		findings = append(findings, Finding{
 			Severity: Warning, Summary: "The node's records were found damaged on " + at.Format(time.DateOnly) + ".",

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/strandline/strandline/internal/commit/courier"
+	"github.com/strandline/strandline/internal/network/relayaddr"
 )
 
 // Vouch says that this device's disk has not been restored, rolled back or cloned, and that no other copy of it will run.
@@ -55,7 +56,22 @@ func (s *Strand) explainWait(f *Finding) {
 	}
 }
 
-// memoryFindings warns a device that could go on without one of its fellow voters, but not across a restart.
+// sealFindings warns for as long as a rollback could pass for a clean reboot.
+func (n *Node) sealFindings() []Finding {
+	relays := n.node().ExposedSeal()
+	if relays == nil {
+		return nil
+	}
+	return []Finding{{
+		Severity: Warning,
+		Summary: fmt.Sprintf("This device votes on a person's word, and has yet to spend the seal of an earlier stop at %s. "+
+			"If its disk went back to that stop, that could pass unnoticed, and lose commits.", relayaddr.HostPorts(relays)),
+		Advice: "Bring those relays back, and the node spends it by itself. Until then, restore no snapshot of this disk. " +
+			"A relay that is gone for good can hand no seal out.",
+	}}
+}
+
+// memoryFindings warns a device that could go on without one of its fellow voters, but not across a crash.
 func (n *Node) memoryFindings() []Finding {
 	cause := n.node().CannotResume()
 	oneOfSeveral := func(s *Strand) bool {
@@ -67,7 +83,7 @@ func (n *Node) memoryFindings() []Finding {
 	}
 	return []Finding{{
 		Severity: Warning,
-		Summary:  fmt.Sprintf("The node can keep no note in this machine's memory (%v), so after every restart it waits for any storage device that is away.", cause),
+		Summary:  fmt.Sprintf("The node can keep no note in this machine's memory (%v), so after every crash it waits for any storage device that is away.", cause),
 		Advice: "On Linux, set RUNTIME_DIRECTORY to a folder in memory that outlasts the node, such as one under /run. " +
 			"If the disk is never restored from a snapshot or cloned, use --trust-disk.",
 	}}

@@ -139,7 +139,8 @@ func (n *Node) bounded(fn func() error) error {
 	}
 }
 
-// Close stops the node and releases its data folder.
+// Close stops the node and releases its data folder. A storage device first leaves its seal at the relays, even if it is
+// suspended, which takes up to about 3 s.
 func (n *Node) Close() error {
 	n.stop()
 	return coded(n.node.Close())

@@ -409,7 +409,7 @@ func (n *Node) close() error {
 		closing.Go(s.Close)
 	}
 	err := closing.Wait()
-	d.Witness.Close(n.relaysToSealAt())
+	n.closeWitness()
 	err = errors.Join(err, d.Network.Close())
 	n.busy.Wait()
 	d.Donor.Close()

@@ -41,6 +41,16 @@ func (n *Node) relaysToSealAt() []string {
 	return append(slices.Clone(n.config.Relays), slices.SortedFunc(maps.Keys(listed), func(a, b string) int { return cmp.Or(listed[b]-listed[a], cmp.Compare(a, b)) })...)
 }
 
+// closeWitness follows the closing of the last strand. A suspended node wakes its network for the deposits, since an app
+// is usually closed from the background, and a phone has no slate.
+func (n *Node) closeWitness() {
+	relays := n.relaysToSealAt()
+	if len(relays) > 0 && n.Suspended() && !n.config.TrustDisk {
+		n.device.Network.Resume()
+	}
+	n.device.Witness.Close(relays)
+}
+
 // seal ends a clean stop. An only voter's seat stays out of the seal, and passes to the next incarnation at once: no
 // other voter would keep a claim against the sealed disk, so only the machine's memory or its witnesses can prove it.
 func (n *Node) seal() {

@@ -202,6 +202,16 @@ func TestAKillAtAnyMomentOfSpendingASealCostsNoSeat(t *testing.T) {
 	})
 }
 
+func TestANodeThatIsClosedWhileSuspendedSeals(t *testing.T) {
+	runRelayed(t, 3, nil, func(c *cluster, _ *relays) {
+		c.devices[0].crash()
+		c.devices[1].node.Suspend()
+		c.devices[1].shutDown()
+		c.devices[1].start()
+		c.devices[2].awaitCount(0)
+	})
+}
+
 func TestASealNamesNoRelayThatWasDownAtTheStop(t *testing.T) {
 	runRelayed(t, 3, nil, func(c *cluster, r *relays) {
 		c.devices[0].crash()

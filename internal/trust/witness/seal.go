@@ -248,15 +248,17 @@ func (m *marks) deposit(relays []string) {
 
 // depositAt returns nil unless the relay has synced a fresh number, in place of whatever it held.
 func (m *marks) depositAt(ctx context.Context, address string) *wire.Deposit {
-	d, held := &wire.Deposit{Relay: address, Number: ids.Nonce()}, uint64(0)
-	for range 2 { // the first try learns what that is
-		var err error
-		if held, err = m.network.Swap(ctx, m.w.registerSecret(), address, held, d.GetNumber()); err != nil {
-			m.w.log.Debug("a relay took no deposit for the seal", "error", err)
-			return nil
-		} else if held == d.GetNumber() {
+	secret := m.w.registerSecret()
+	for tries := 0; tries < 2 && ctx.Err() == nil; tries++ { // the first may only show that the relay has restarted
+		d := &wire.Deposit{Relay: address, Number: ids.Nonce()}
+		held, err := m.network.Swap(ctx, secret, address, 0, 0)
+		if err == nil {
+			held, err = m.network.Swap(ctx, secret, address, held, d.GetNumber())
+		}
+		if err == nil && held == d.GetNumber() {
 			return d
 		}
+		m.w.log.Debug("a relay took no deposit for the seal", "error", err)
 	}
 	return nil
 }
