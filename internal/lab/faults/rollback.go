@@ -39,11 +39,8 @@ func (f *fault) rollBackUnwitnessed() error {
 	m := f.claim(devnet.Storage)
 	others := f.votersBut(m)
 	laggards, witnesses := others[:len(others)/2], others[len(others)/2:]
-	save, goBack := func() error { return copyAfresh(m) }, func() error { return errors.Join(overwrite(m), f.flush(m)) }
-	if !f.options.Unprivileged && f.random.IntN(2) == 0 {
-		save, goBack = f.volume(m).saveBlocks, f.volume(m).restoreBlocks
-	}
-	if err := each(f.lasting(devnet.Relay), f.backUp); err != nil {
+	save, goBack := f.snapshots(m)
+	if err := f.backUpRelays(); err != nil {
 		return err
 	}
 	bringLaggards := f.putAway(laggards) // first, so that they hear nothing that the snapshot lacks
@@ -59,6 +56,15 @@ func (f *fault) rollBackUnwitnessed() error {
 		return errors.Join(goBack(), f.mayReboot(m), bringLaggards())
 	})
 	return errors.Join(err, reveal())
+}
+
+// snapshots picks a way to take a node's disk back while it is down: by its files, or beneath its file system.
+func (f *fault) snapshots(m *machine) (save, goBack func() error) {
+	if !f.options.Unprivileged && f.random.IntN(2) == 0 {
+		f.note("%s will go back beneath its file system", m.name)
+		return f.volume(m).saveBlocks, f.volume(m).restoreBlocks
+	}
+	return func() error { return copyAfresh(m) }, func() error { return errors.Join(overwrite(m), f.flush(m)) }
 }
 
 // rollBackOnlyVoter takes an only voter back past all that it did while the relays were dead. No mark can accuse it,
@@ -100,7 +106,7 @@ func (f *fault) cloneUnwitnessed() error {
 	defer f.suffer(f.name, original.node, check.DiskLost)() // its device has gone on without it
 	reveal := func() error { return nil }
 	standIn := func() error {
-		if err := errors.Join(each(f.lasting(devnet.Relay), f.backUp), f.volume(original).copyBlocks(image)); err != nil {
+		if err := errors.Join(f.backUpRelays(), f.volume(original).copyBlocks(image)); err != nil {
 			return err
 		}
 		twin, err := f.add(f.ctx, devnet.Device, image)

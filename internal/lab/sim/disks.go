@@ -15,7 +15,7 @@ import (
 // canLoseDisk reports whether the other voters are a majority without m.
 func (w *world) canLoseDisk(m *machine) bool { return !isStorage(m) || len(w.all(isStorage)) >= 3 }
 
-// restoreDisk copies a backup's files back, which the folder's seal shows.
+// restoreDisk copies a backup's files back, which the folder's nameplate shows.
 func (w *world) restoreDisk() bool {
 	m := w.claimRole(w.canLoseDisk)
 	if m == nil {
@@ -107,14 +107,19 @@ func (w *world) forgetUnwitnessed(name string, prepare func(*machine) (goBack fu
 		rollRelayBack()
 		bringVoter()
 		bringLaggards()
-		for range 3 {
-			laggards[0].client().read(check.Fresh)
-			laggards[0].client().pay()
-			time.Sleep(w.between(0, longestFault))
-		}
+		w.tempt(laggards[0])
 		bringWitnesses()
 		mended = w.awaitMended(m, func(now uint64) bool { return now != seat || w.claimsOn(seat) > claims })
 	}) && mended
+}
+
+// tempt gives a machine that has missed some commits the chance to go on without them.
+func (w *world) tempt(laggard *machine) {
+	for range 3 {
+		laggard.client().read(check.Fresh)
+		laggard.client().pay()
+		time.Sleep(w.between(0, longestFault))
+	}
 }
 
 // rollOnlyVoterBack takes an only voter back past all that it did while its relay was silent. No mark can accuse it,

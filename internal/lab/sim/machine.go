@@ -26,8 +26,11 @@ import (
 	"github.com/strandline/strandline/internal/trust/witness"
 )
 
-// theRelay is never called, but a strand must list one for its voters to leave their marks.
-var theRelay = relayaddr.Address{HostPort: "192.0.2.1:4001", Key: ids.Device{1}, Weight: 1}.String()
+// theRelays are never called, but a strand must list some for its voters to leave their marks and seals.
+var theRelays = []string{
+	relayaddr.Address{HostPort: "192.0.2.1:4001", Key: ids.Device{1}, Weight: 1}.String(),
+	relayaddr.Address{HostPort: "192.0.2.2:4001", Key: ids.Device{2}, Weight: 1}.String(),
+}
 
 // machine is a device through all its restarts.
 type machine struct {
@@ -124,7 +127,7 @@ func (m *machine) start() {
 	var err error
 	l.node, err = node.Open(node.Config{
 		Host: quota, Dir: m.name, FS: errorfs.Wrap(m.cache, errorfs.InjectorFunc(l.diskOp)), Connect: m.world.network.Connect,
-		Relays: []string{theRelay}, Cores: &sequencer.Cores{Work: m.work},
+		Relays: theRelays, Cores: &sequencer.Cores{Work: m.work},
 		Slate:  func(ed25519.PrivateKey, string) (witness.Slate, error) { return m.slate, nil },
 		Logger: slog.New(logHandler{m.world.journal, m.name}),
 		Now:    func() time.Time { return time.Now().Round(0).Add(time.Duration(m.clockError.Load())) },

@@ -54,7 +54,8 @@ func (w *world) found() bool {
 // That keeps it inside the fault model, while the other faults go on around it.
 func (w *world) changeMembers() {
 	changes := []func() bool{w.inviteOne, w.raceInvitation, w.removeOne, w.removeOne, w.grantStorage, w.withdrawStorage,
-		w.restoreDisk, w.restoreDisk, w.rollDiskBack, w.rollBackUnwitnessed, w.cloneUnwitnessed, w.emptyDisk, w.outlast, w.outlast, w.outlastKills}
+		w.restoreDisk, w.restoreDisk, w.rollDiskBack, w.rollBackUnwitnessed, w.cloneUnwitnessed, w.emptyDisk, w.outlast, w.outlast, w.outlastKills,
+		w.outlastReboots, w.useSealTwice, w.useSealTwice}
 	if w.minVoters == 1 { // for which most of those do nothing
 		changes = append(changes, slices.Repeat([]func() bool{w.rollOnlyVoterBack}, 8)...)
 	}

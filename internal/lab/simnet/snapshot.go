@@ -1,9 +1,13 @@
 package simnet
 
-import "maps"
+import (
+	"maps"
+	"slices"
+)
 
 // SnapshotRecords returns a function that takes the records back to the present, as a rollback of the relays' disks would.
-func (n *Net) SnapshotRecords() (rollBack func()) {
+// It spares the registers of the given relays.
+func (n *Net) SnapshotRecords(honest ...string) (rollBack func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	saved, registers := maps.Clone(n.records), maps.Clone(n.registers)
@@ -13,6 +17,11 @@ func (n *Net) SnapshotRecords() (rollBack func()) {
 	return func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
+		for r, held := range n.registers {
+			if slices.Contains(honest, r.relay) {
+				registers[r] = held
+			}
+		}
 		n.records, n.registers = saved, registers
 	}
 }

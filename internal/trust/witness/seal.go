@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/store"
+	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/network/wire"
 )
 
@@ -180,16 +181,21 @@ func (w *Witness) Inherits(incarnation uint64) bool {
 }
 
 // SealWaitsFor returns the addresses of the relays that have yet to answer for a sealed incarnation.
-func (w *Witness) SealWaitsFor(incarnation uint64) (relays []string) {
+func (w *Witness) SealWaitsFor(incarnation uint64) []string {
 	s := &w.sealing
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, d := range s.state.GetDeposits() {
-		if incarnation == s.state.GetIncarnation() && !slices.Contains(s.spent, d) {
-			relays = append(relays, d.GetRelay())
-		}
+	if incarnation != s.state.GetIncarnation() {
+		return nil
 	}
-	return relays
+	return relaysOf(slices.DeleteFunc(s.unspent(), func(d *wire.Deposit) bool { return slices.Contains(s.state.GetLeftovers(), d) }))
+}
+
+func relaysOf(deposits []*wire.Deposit) (addresses []string) {
+	for _, d := range deposits {
+		addresses = append(addresses, d.GetRelay())
+	}
+	return addresses
 }
 
 // Vouched must succeed before a seat is saved as proved by its operator's word.
@@ -203,16 +209,14 @@ func (w *Witness) Vouched(ctx context.Context) error {
 }
 
 // Exposed returns the addresses of the relays that may still hold a seal which the operator's word has bypassed.
-func (w *Witness) Exposed() (relays []string) {
+func (w *Witness) Exposed() []string {
 	s := &w.sealing
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, d := range s.unspent() {
-		if s.state.GetVouched() && !slices.Contains(relays, d.GetRelay()) {
-			relays = append(relays, d.GetRelay())
-		}
+	if !s.state.GetVouched() {
+		return nil
 	}
-	return relays
+	return relaysOf(s.unspent())
 }
 
 // deposit is step 2, at relays that are given best first.
@@ -291,5 +295,6 @@ func (w *Witness) Seal(handOn func(batch *store.Batch, next uint64) error) error
 	if err := batch.Commit(true); err != nil {
 		return err
 	}
+	w.log.Info("this stop has left a seal", "relays", relayaddr.HostPorts(relaysOf(s.made)))
 	return w.start.name(w.run)
 }

@@ -22,6 +22,10 @@ var plants = map[string][]edit{
 	"feed-to-removed":          {{"internal/replication/feed/source.go", "!serving || !t.Admits(device)", "!serving"}, {"internal/replication/feed/source.go", "sub.sent < t.LogFrom(device) || ", ""}},
 	"rollback-unwitnessed":     {{"internal/trust/witness/witness.go", "w.announce(o.Slate, o.TrustDisk)", "w.announce(nil, true)"}, {"internal/network/wire/stamp.go", "s.GetStartedFrom() < seen.GetCounter()", "false"}, {"internal/trust/witness/lineage.go", "if mark.GetRun() == w.run {", "if true {"}},
 	"only-voter-unwitnessed":   {{"internal/roles/voting/alone.go", "> 0 || s.Device.Witness.Trusted()", "> 0 || true"}, {"internal/roles/voting/alone.go", "if s.Device.Witness.Trusted()", "if true"}},
+	"seal-spent-twice":         {{"internal/trust/witness/seal.go", "held == own,", "held != 0,"}},
+	"seal-of-one-relay":        {{"internal/trust/witness/seal.go", "len(s.spent) == len(s.state.GetDeposits())", "true"}},
+	"slate-proves-sealed":      {{"internal/trust/witness/seal.go", "w.disk.NewBatch(), ids.Nonce()", "w.disk.NewBatch(), w.Incarnation()"}},
+	"never-seals":              {{"internal/trust/witness/seal.go", "len(relays) == 0 ||", "true ||"}},
 	"choice-readmits":          {{"internal/strands/arbiter/removals.go", "if err != nil || by.Readmit {", "if err != nil || true {"}},
 	"never-rests": {
 		{"internal/commit/consensus/leader.go", "if done && !g.unsettled()", "if false && !g.unsettled()"},

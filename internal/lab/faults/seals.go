@@ -1,0 +1,111 @@
+package faults
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/strandline/strandline/internal/interfaces/devnet"
+	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+)
+
+// outlastCleanReboots is outlastKills for clean reboots, after which the voters need nobody.
+func (f *fault) outlastCleanReboots() error {
+	return f.withoutAVoter(func(others []*machine) error {
+		return each(others, func(m *machine) error {
+			return f.takeDown(f.ctx, m, (*devnet.Process).Stop, func() error { return f.loseMemory(m) })
+		})
+	})
+}
+
+// rollBackToSeal takes a voter back to a clean stop, past commits that only it and some witnesses hold.
+func (f *fault) rollBackToSeal() error {
+	return f.useSealTwice(func(m *machine, commit, meet func() error) error {
+		save, goBack := f.snapshots(m)
+		err := f.takeDown(f.ctx, m, (*devnet.Process).Stop, func() error { return errors.Join(save(), f.backUpRelays(), f.mayReboot(m)) })
+		if err != nil {
+			return err
+		}
+		return errors.Join(commit(), f.takeDown(f.ctx, m, kill, func() error { return errors.Join(goBack(), f.loseMemory(m), meet()) }))
+	})
+}
+
+// cloneSealed has a clone of a stopped voter spend its seal, and commit. The original then starts, on a machine that has not rebooted.
+func (f *fault) cloneSealed() error {
+	return f.useSealTwice(func(m *machine, commit, meet func() error) error {
+		return f.takeDown(f.ctx, m, (*devnet.Process).Stop, func() error {
+			image := m.process.Data + imageSuffix
+			if err := errors.Join(f.backUpRelays(), f.volume(m).copyBlocks(image)); err != nil {
+				return err
+			}
+			twin, err := f.add(f.ctx, devnet.Device, image)
+			if err != nil {
+				return err
+			}
+			return errors.Join(commit(), f.retire(twin), meet())
+		})
+	})
+}
+
+// useSealTwice has a voter start twice from one clean stop. The first start must commit, which the laggards don't hear of.
+// The second meets only them, and relays that have gone back to that stop, but for one that the seal names. That one may
+// be dead, and then no mark can tell either.
+func (f *fault) useSealTwice(story func(m *machine, commit, meet func() error) error) error {
+	f.awaitVoters()
+	m := f.claim(devnet.Storage)
+	others := f.votersBut(m)
+	laggards, witnesses := others[:len(others)/2], others[len(others)/2:]
+	defer f.suffer(f.name, m.node, check.DiskLost)()
+	away := []func() error{f.putAway(laggards)}
+	commit := func() error {
+		f.awaitCommit(f.admin().node)
+		f.wait(0, longestFault)
+		return nil
+	}
+	meet := func() error {
+		relays := f.lasting(devnet.Relay)
+		named, err := sealedAt(m, relays)
+		if err != nil {
+			return err
+		}
+		bringLaggards, honest := away[0], oneOf(f.random, named...)
+		if away = []func() error{f.putAway(witnesses)}; f.random.IntN(3) > 0 {
+			f.note("%s dies", honest.name)
+			away = append(away, f.putAway([]*machine{honest}))
+		}
+		f.note("every relay but %s goes back", honest.name)
+		return errors.Join(each(slices.DeleteFunc(relays, func(r *machine) bool { return r == honest }), func(r *machine) error {
+			return f.takeDown(f.ctx, r, kill, func() error { return overwrite(r) })
+		}), bringLaggards())
+	}
+	err := story(m, commit, meet)
+	f.wait(longestFault, 2*longestFault)
+	for _, bringBack := range slices.Backward(away) {
+		err = errors.Join(err, bringBack())
+	}
+	f.awaitVoters()
+	return err
+}
+
+func (f *fault) backUpRelays() error { return each(f.lasting(devnet.Relay), f.backUp) }
+
+// sealedAt returns the relays that a node's last seal names, as its log has them.
+func sealedAt(m *machine, relays []*machine) (named []*machine, _ error) {
+	log, err := os.ReadFile(m.process.Log)
+	if err != nil {
+		return nil, err
+	}
+	line, _, _ := bytes.Cut(log[max(bytes.LastIndex(log, []byte("this stop has left a seal")), 0):], []byte("\n"))
+	for _, r := range relays {
+		if strings.Contains(string(line), relayaddr.HostPorts([]string{r.process.Address})) {
+			named = append(named, r)
+		}
+	}
+	if named == nil {
+		return nil, errors.New(m.name + " has left no seal")
+	}
+	return named, nil
+}
