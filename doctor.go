@@ -37,6 +37,9 @@ type Finding struct {
 	Summary  string   `json:"summary"`
 	// Advice says what to do.
 	Advice string `json:"advice,omitempty"`
+
+	// stopped says that the strand has no majority.
+	stopped bool
 }
 
 // Doctor tries to reach each strand, and explains what stands in the way. It takes a few seconds if something does.
@@ -60,7 +63,7 @@ func (n *Node) Doctor(ctx context.Context) []Finding {
 		findings = append(relayFindings("", n.node().Network().Relays(ids.Strand{})),
 			Finding{Severity: Healthy, Summary: "The node is running, and is in no strand yet.", Advice: "Create one, or join one with an invitation."})
 	}
-	findings = slices.Concat(findings, n.memoryFindings(), n.sealFindings(), n.stuckFindings())
+	findings = slices.Concat(findings, n.memoryFindings(), n.sealFindings(), n.stuckFindings(findings))
 	if at, lately := n.node().Salvaged(); lately {
 		findings = append(findings, Finding{
 			Severity: Warning, Summary: "The node's records were found damaged on " + at.Format(time.DateOnly) + ".",
@@ -305,6 +308,7 @@ func (s *Strand) diagnose(status Status, err error, woken bool) Finding {
 		f.Summary = fmt.Sprintf("The strand has no majority: %v.", err)
 		f.Advice = "Ask the owners of the storage devices to bring them online." + s.meanwhile() +
 			" If they are gone for good, an admin can run `strandline recover`."
+		f.stopped = true
 		s.explainWait(&f)
 	}
 	return f

@@ -66,12 +66,16 @@ func (n *Node) setDraining(ctx context.Context, draining bool) (Drain, error) {
 	return d, nil
 }
 
-func (n *Node) stuckFindings() []Finding {
-	return convert(n.node().StuckGuests(), func(name string) Finding {
+// stuckFindings leaves out the guests that have been found without a majority, which no new host would mend.
+func (n *Node) stuckFindings(found []Finding) []Finding {
+	stopped := map[string]bool{}
+	for _, f := range found {
+		stopped[f.Strand] = stopped[f.Strand] || f.stopped
+	}
+	return convert(slices.DeleteFunc(n.node().StuckGuests(), func(name string) bool { return stopped[name] }), func(name string) Finding {
 		return Finding{
 			Strand: name, Severity: Warning, Summary: "The strand needs another of the pool's hosts, and none can take it.",
-			Advice: "Have the pool's keeper add a host. The others are in trouble, full or draining, have barred it, or are kept out by its admin. " +
-				"If the strand has no majority, that must come back first, or its admin must recover it.",
+			Advice: "Have the pool's keeper add a host. The others are in trouble, full or draining, have barred it, or are kept out by its admin.",
 		}
 	})
 }

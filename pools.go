@@ -9,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/device/placement"
 	"github.com/strandline/strandline/internal/trust/invite"
@@ -147,6 +148,8 @@ type PoolHost struct {
 	Site   string `json:"site,omitempty"`
 	// State is "ok"; "silent" or "slow", and after ReplaceAfter "failed"; "recovering" from that; or "draining".
 	State string `json:"state"`
+	// Waiting is nil unless the host has just said that it waits. [Pool.Vouch] ends that.
+	Waiting *HostWait `json:"waiting,omitempty"`
 	// Strands is how many it stores, of at most Capacity. The pool fills its hosts in proportion to that.
 	Strands  int `json:"strands"`
 	Capacity int `json:"capacity"`
@@ -174,13 +177,29 @@ func (p *Pool) Status(ctx context.Context) (PoolStatus, error) {
 	address, err := p.Address()
 	return PoolStatus{
 		Name: p.Name(), ID: p.own.ID(), Address: address, ReplaceAfter: table.ReplaceAfter, Stale: unreached != nil, Paused: table.Paused(),
-		Hosts: convert(table.Hosts, func(h pool.Host) PoolHost {
+		Hosts: eachHost(table.Hosts, func(h pool.Host) PoolHost {
+			state, waiting := p.stateOf(ctx, table.Table, h.Device, unreached != nil)
 			return PoolHost{
-				Device: h.Device.String(), Site: h.Site, State: string(table.State(table.Host(h.Device))), Strands: h.Strands, Capacity: h.Capacity,
+				Device: h.Device.String(), Site: h.Site, State: string(state), Waiting: waiting, Strands: h.Strands, Capacity: h.Capacity,
 				Bytes: h.Bytes, Room: h.Room, Silence: h.Silence, Lag: h.Lag, Voter: slices.Contains(s.Voters(), h.Device),
 			}
 		}),
 	}, err
+}
+
+// stateOf asks a host what it waits for. Whether it answers is also all that is known of its health, if the table is stale.
+func (p *Pool) stateOf(ctx context.Context, table *pool.Table, host ids.Device, stale bool) (pool.State, *HostWait) {
+	state, within := table.State(table.Host(host)), timing.Answer
+	if !stale && !table.Well(table.Host(host)) {
+		return state, nil
+	} else if !stale {
+		within = time.Second // one that has only just died is not worth more
+	}
+	waits, err := p.ask(ctx, host, 0, within)
+	if stale && errors.Is(err, errSilentHost) && state != pool.Failed {
+		state = pool.Silent
+	}
+	return state, waitOf(waits)
 }
 
 // SetPool has the pool with that [Pool.Address] choose the strand's hosts from now on. The pool keeps three of its hosts in

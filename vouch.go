@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/network/relayaddr"
@@ -50,10 +51,23 @@ func (n *Node) Vouch(ctx context.Context) Vouching {
 func (s *Strand) explainWait(f *Finding) {
 	if wait, waiting := s.strand().Waiting(); waiting {
 		f.Summary = fmt.Sprintf("The strand has no majority: %s.", wait.Explain("storage device "+s.describeDevice(wait.Voter.String())))
-		f.Advice = sentence(courier.VouchAdvice) + s.meanwhile()
+		f.Advice = sentence(courier.VouchAdvice) + s.keepersAdvice() + s.meanwhile()
 	} else if s.strand().AwaitsOperator() {
 		f.Advice = "If this device's folder was only moved, and is no backup, say so with `strandline vouch`." + s.meanwhile()
 	}
+}
+
+// keepersAdvice names the pool if this device knows it.
+func (s *Strand) keepersAdvice() string {
+	id, name := s.PoolID(), "POOL"
+	if s.isPool() {
+		name = s.Name()
+	} else if id == "" {
+		return ""
+	} else if p, err := s.owner.Pool(id); err == nil {
+		name = p.Name()
+	}
+	return " The pool's keeper can say so for all its hosts at once, with `strandline pool vouch " + name + "`."
 }
 
 // sealFindings warns for as long as a rollback could pass for a clean reboot.
@@ -65,7 +79,7 @@ func (n *Node) sealFindings() []Finding {
 	return []Finding{{
 		Severity: Warning,
 		Summary: fmt.Sprintf("This device votes on a person's word, and has yet to spend the seal of an earlier stop at %s. "+
-			"If its disk went back to that stop, that could pass unnoticed, and lose commits.", relayaddr.HostPorts(relays)),
+			"If its disk went back to that stop, that could pass unnoticed, and lose commits.", strings.Join(relayaddr.HostPorts(relays), ", ")),
 		Advice: "Bring those relays back, and the node spends it by itself. Until then, restore no snapshot of this disk. " +
 			"A relay that is gone for good can hand no seal out.",
 	}}

@@ -14,6 +14,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Strands on {{ $labels.instance }} have no majority. Run strandline doctor there."
+      - alert: StrandlineVoterWaiting
+        expr: strandline_waiting_strands > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has restarted, and waits in {{ $value }} strands for a storage device that is away. strandline doctor names it."
+          description: "If its disk was not restored, run strandline vouch there, or strandline pool vouch POOL as the pool's keeper."
+      - alert: StrandlineSealUnspent
+        expr: strandline_unspent_seals > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has been vouched for, and a relay that is down still holds its seal. Restore no snapshot of its disk meanwhile."
       # A restart takes less than this, and so does a pool's repair.
       - alert: StrandlineStrandsFragile
         expr: strandline_fragile_strands > 0

@@ -10,6 +10,8 @@ tests:
       - {series: 'strandline_degraded_strands{instance="a"}', values: 900+0x12 0+0x80}
       - {series: 'strandline_fragile_strands{instance="a"}', values: 900+0x12 0+0x80}
       - {series: 'strandline_leaderless_strands{instance="a"}', values: 0+0x10 1+0x80}
+      - {series: 'strandline_waiting_strands{instance="a"}', values: 900+0x2 0+0x90}
+      - {series: 'strandline_unspent_seals{instance="a"}', values: 1+0x20 0+0x70}
       - {series: 'strandline_host_bytes{instance="a"}', values: 5000+0x90}
       - {series: 'strandline_host_bytes_limit{instance="a"}', values: 0+0x90}
       - {series: 'strandline_relay_dropped_total{instance="r", class="bulk"}', values: 0+9000x90}
@@ -28,6 +30,8 @@ tests:
       - {series: 'strandline_leaderless_strands{instance="survivor"}', values: 3+0x90}
       - {series: 'strandline_degraded_strands{instance="of-five"}', values: 4+0x90}
       - {series: 'strandline_fragile_strands{instance="of-five"}', values: 0+0x90}
+      - {series: 'strandline_waiting_strands{instance="rebooted"}', values: 30+0x90}
+      - {series: 'strandline_unspent_seals{instance="vouched"}', values: 1+0x90}
       - {series: 'strandline_unopened_strands{instance="bad-disk"}', values: 2+0x90}
       - {series: 'strandline_host_bytes{instance="full"}', values: 85+0x90}
       - {series: 'strandline_host_bytes_limit{instance="full"}', values: 100+0x90}
@@ -40,6 +44,8 @@ tests:
         exp_samples:
           - {labels: '{alertname="StrandlineDown", instance="dead"}', value: 1}
           - {labels: '{alertname="StrandlineStrandsStopped", instance="survivor"}', value: 1}
+          - {labels: '{alertname="StrandlineVoterWaiting", instance="rebooted"}', value: 1}
+          - {labels: '{alertname="StrandlineSealUnspent", instance="vouched"}', value: 1}
           - {labels: '{alertname="StrandlineStrandsFragile", instance="survivor"}', value: 1}
           - {labels: '{alertname="StrandlineStrandsDegraded", instance="of-five"}', value: 1}
           - {labels: '{alertname="StrandlineStrandsUnopened", instance="bad-disk"}', value: 1}

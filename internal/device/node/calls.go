@@ -100,6 +100,8 @@ func (n *Node) answer(ctx context.Context, s *strand.Strand, from ids.Device, ca
 	task.Report(n.device.PanicsOf(s.ID()), func() {
 		if token := call.GetPoolTable(); token != nil {
 			reply, err = placement.ServeTable(ctx, s, token)
+		} else if asked, ok := call.GetRequest().(*wire.Call_PoolWaits); ok {
+			reply, err = n.serveWaits(ctx, s, from, asked.PoolWaits)
 		} else {
 			reply, err = s.Router().Serve(ctx, from, call, promise)
 		}

@@ -112,6 +112,10 @@ func (n *Node) registerGauges(r prometheus.Registerer) {
 		}
 		return count
 	})
+	gauge("waiting_strands", "Strands in which this device can't vote until it has proof that its disk is not an old one.", func() int64 {
+		return int64(len(n.waitingStrands(func(*slot) bool { return true })))
+	})
+	gauge("unspent_seals", "Relays that may still hold a seal which a person's word has bypassed.", func() int64 { return int64(len(n.ExposedSeal())) })
 	if r != nil {
 		r.MustRegister(healthCollector{n})
 	}

@@ -14,6 +14,7 @@ func (s *Server) poolRoutes() map[string]handler {
 		"GET /v1/pools/{pool}":                 s.inPool(poolStatus),
 		"POST /v1/pools/{pool}/invitations":    s.inPool(inviteToPool),
 		"DELETE /v1/pools/{pool}/hosts/{host}": s.inPool(removeFromPool),
+		"POST /v1/pools/{pool}/vouch":          s.inPool(vouchForPool),
 		"POST /v1/host/pool":                   with(s.joinPool),
 		"POST /v1/host/drain":                  s.drain,
 		"GET /v1/host/drain":                   s.draining,
@@ -63,6 +64,10 @@ func poolStatus(ctx context.Context, _ call, pool *strandline.Pool) (any, error)
 
 func inviteToPool(ctx context.Context, _ call, pool *strandline.Pool) (any, error) {
 	return pool.Invite(ctx)
+}
+
+func vouchForPool(ctx context.Context, _ call, pool *strandline.Pool) (any, error) {
+	return pool.Vouch(ctx)
 }
 
 func removeFromPool(ctx context.Context, c call, pool *strandline.Pool) (any, error) {

@@ -30,7 +30,7 @@ It replaces one that dies or stays slow, and evens out their load, with no admin
   strandline pool join LINK --site oslo   # on that host, which runs with --host
   strandline create club --pool ADDRESS   # on any device`,
 		Args: cobra.NoArgs, RunE: func(*cobra.Command, []string) error {
-			return errors.New("say what to do: create, invite, join, status or remove")
+			return errors.New("say what to do: create, invite, join, status, vouch or remove")
 		},
 	}
 	cmd.AddCommand(a.poolCreateCommand(), &cobra.Command{
@@ -45,7 +45,7 @@ It replaces one that dies or stays slow, and evens out their load, with no admin
 				"Whoever uses it will be able to read strands of the pool. Cancel it with `strandline revoke %s %s`.", clock(invitation.Expires), args[0], invitation.ID)
 			return a.tell(invitation, "%s", invitation.Link)
 		}),
-	}, a.poolJoinCommand(), &cobra.Command{
+	}, a.poolJoinCommand(), a.poolVouchCommand(), &cobra.Command{
 		Use: "status POOL", Short: "List a pool's hosts, with their load and health",
 		Args: arguments(1, 1), ValidArgsFunction: a.completing(strandNames),
 		RunE: a.withNode(func(ctx context.Context, node *client.Client, args []string) error {
@@ -115,6 +115,9 @@ func (a *app) showPool(status strandline.PoolStatus) error {
 		table.Add(short(h.Device), h.Site, h.State, fmt.Sprint(h.Strands), fmt.Sprint(h.Capacity), humanize.Bytes(uint64(h.Bytes)), humanize.Bytes(uint64(h.Room)))
 	}
 	defer a.note("\nApps use this address:\n%s", status.Address)
+	if waits := describeWaits(status); waits != "" {
+		defer a.note("\n%sBring those back. Or, if no waiting host's disk was restored, rolled back or cloned, a keeper can say so with `strandline pool vouch %s`.", waits, status.Name)
+	}
 	if status.Stale {
 		defer a.note("\nThis list is stale, since no majority of the pool answers. Until one does, it takes no new strand and replaces no host.")
 	} else if status.Paused {

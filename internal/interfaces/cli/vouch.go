@@ -2,13 +2,16 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/interfaces/api/client"
+	"github.com/strandline/strandline/internal/interfaces/cli/screen"
 )
 
 const vouchHelp = `Says that this device's disk has not been restored, rolled back or cloned, and that no other copy of it will run.
@@ -52,4 +55,77 @@ func (a *app) showVouching(v strandline.Vouching) error {
 		}
 	}
 	return nil
+}
+
+const poolVouchWarning = `You are saying that no waiting host's disk has been restored, rolled back or cloned. Ask their operators if you don't know.
+If that is untrue, acknowledged commits can be lost.`
+
+func (a *app) poolVouchCommand() *cobra.Command {
+	var agreed bool
+	cmd := &cobra.Command{
+		Use: "vouch POOL", Short: "As a keeper, have every host that waits after a power cut vote again",
+		Long: "Has every host that waits for one which is away vote again. It works though the pool has no majority.\n" + poolVouchWarning,
+		Args: arguments(1, 1), ValidArgsFunction: a.completing(strandNames),
+		RunE: a.withNode(func(ctx context.Context, node *client.Client, args []string) error {
+			if !agreed && screen.IsTerminal(a.stdin) {
+				status, err := node.PoolStatus(ctx, args[0])
+				if err != nil {
+					return err
+				}
+				if err := a.confirm(ctx, agreed, describeWaits(status)+poolVouchWarning); err != nil {
+					return err
+				}
+			}
+			result, err := node.VouchForPool(ctx, args[0])
+			if err != nil {
+				return uncertain(err)
+			}
+			err = a.answer(result, func() error { return a.showPoolVouching(result) })
+			if err == nil && slices.ContainsFunc(result.Hosts, func(h strandline.HostVouching) bool { return h.Refused != "" }) {
+				return errUnhealthy
+			}
+			return err
+		}),
+	}
+	yesFlag(cmd, &agreed)
+	return cmd
+}
+
+// describeWaits has a line for each host that waits.
+func describeWaits(status strandline.PoolStatus) string {
+	var lines strings.Builder
+	for _, h := range status.Hosts {
+		if h.Waiting == nil {
+			continue
+		}
+		fmt.Fprintf(&lines, "Host %s has restarted, and waits in %s", short(h.Device), screen.Count(h.Waiting.Strands, "strand"))
+		joint := " for "
+		for _, d := range h.Waiting.Devices {
+			lines.WriteString(joint + short(d))
+			joint = " and "
+		}
+		if len(h.Waiting.Relays) > 0 {
+			fmt.Fprintf(&lines, ", or for the relays %q", h.Waiting.Relays)
+		}
+		lines.WriteString(".\n")
+	}
+	return lines.String()
+}
+
+func (a *app) showPoolVouching(v strandline.PoolVouching) error {
+	table := screen.Table{Header: []string{"host", "outcome"}}
+	for _, h := range v.Hosts {
+		switch votes := "votes again in " + screen.Count(h.Vouched, "strand"); {
+		case !h.Answered:
+			table.Add(short(h.Device), "did not answer")
+		case h.Refused != "":
+			table.Add(short(h.Device), "refused")
+			defer a.note("\nHost %s %s, and refused in others: %q", short(h.Device), votes, h.Refused)
+		case h.Vouched == 0:
+			table.Add(short(h.Device), "was not waiting")
+		default:
+			table.Add(short(h.Device), votes)
+		}
+	}
+	return a.show(table, "The pool has no hosts.")
 }

@@ -100,7 +100,7 @@ func sealedAt(m *machine, relays []*machine) (named []*machine, _ error) {
 	}
 	line, _, _ := bytes.Cut(log[max(bytes.LastIndex(log, []byte("this stop has left a seal")), 0):], []byte("\n"))
 	for _, r := range relays {
-		if strings.Contains(string(line), relayaddr.HostPorts([]string{r.process.Address})) {
+		if strings.Contains(string(line), relayaddr.HostPorts([]string{r.process.Address})[0]) {
 			named = append(named, r)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 )
@@ -98,10 +97,9 @@ func parseAll(relays []string) (all []Address) {
 }
 
 // HostPorts names some relays for a person.
-func HostPorts(relays []string) string {
-	var names []string
+func HostPorts(relays []string) (names []string) {
 	for _, a := range parseAll(relays) {
 		names = append(names, a.HostPort)
 	}
-	return strings.Join(names, ", ")
+	return names
 }

@@ -3957,6 +3957,7 @@ type Call struct {
 	//	*Call_Changelog
 	//	*Call_PoolTable
 	//	*Call_SharedStrands
+	//	*Call_PoolWaits
 	Request isCall_Request `protobuf_oneof:"request"`
 	// As in Submit.
 	Form uint32 `protobuf:"varint,15,opt,name=form,proto3" json:"form,omitempty"`
@@ -4162,6 +4163,15 @@ func (x *Call) GetSharedStrands() []byte {
 	return nil
 }
 
+func (x *Call) GetPoolWaits() uint64 {
+	if x != nil {
+		if x, ok := x.Request.(*Call_PoolWaits); ok {
+			return x.PoolWaits
+		}
+	}
+	return 0
+}
+
 func (x *Call) GetForm() uint32 {
 	if x != nil {
 		return x.Form
@@ -4272,6 +4282,10 @@ type Call_SharedStrands struct {
 	SharedStrands []byte `protobuf:"bytes,91,opt,name=shared_strands,json=sharedStrands,proto3,oneof"` // digests of the strands in which the caller counts on the receiver's vote
 }
 
+type Call_PoolWaits struct {
+	PoolWaits uint64 `protobuf:"fixed64,92,opt,name=pool_waits,json=poolWaits,proto3,oneof"` // to a pool's host, which replies with its Waits. A keeper's that names its run vouches for that
+}
+
 func (*Call_Pages) isCall_Request() {}
 
 func (*Call_RemoteRead) isCall_Request() {}
@@ -4303,6 +4317,8 @@ func (*Call_Changelog) isCall_Request() {}
 func (*Call_PoolTable) isCall_Request() {}
 
 func (*Call_SharedStrands) isCall_Request() {}
+
+func (*Call_PoolWaits) isCall_Request() {}
 
 // Live says what a device has of its live queries. The body of the reply has each statement's result after its length,
 // which is 0 if the device has it.
@@ -5597,7 +5613,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1b\n" +
-	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\x91\a\n" +
+	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xb2\a\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -5620,7 +5636,9 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\tchangelog\x18\x82\x01 \x01(\fH\x00R\tchangelog\x12\x1f\n" +
 	"\n" +
 	"pool_table\x18Z \x01(\fH\x00R\tpoolTable\x12'\n" +
-	"\x0eshared_strands\x18[ \x01(\fH\x00R\rsharedStrands\x12\x12\n" +
+	"\x0eshared_strands\x18[ \x01(\fH\x00R\rsharedStrands\x12\x1f\n" +
+	"\n" +
+	"pool_waits\x18\\ \x01(\x06H\x00R\tpoolWaits\x12\x12\n" +
 	"\x04form\x18\x0f \x01(\rR\x04form\x12\x18\n" +
 	"\ahistory\x18\x1f \x01(\x06R\ahistory\x124\n" +
 	"\awarrant\x18\t \x01(\v2\x1a.strandline.wire.SignatureR\awarrant\x12.\n" +
@@ -5900,6 +5918,7 @@ func file_strandline_wire_messages_proto_init() {
 		(*Call_Changelog)(nil),
 		(*Call_PoolTable)(nil),
 		(*Call_SharedStrands)(nil),
+		(*Call_PoolWaits)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -750,6 +750,93 @@ func (x *Attendance) GetSeenFurther() []byte {
 	return nil
 }
 
+// Waits says in how many of a pool's strands, its own included, a host can't vote for want of proof of its disk.
+type Waits struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Run     uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Strands uint32                 `protobuf:"varint,2,opt,name=strands,proto3" json:"strands,omitempty"`
+	// Some of the voters that it waits for, and the relays whose answers would do instead.
+	Awaited [][]byte `protobuf:"bytes,3,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	Relays  []string `protobuf:"bytes,4,rep,name=relays,proto3" json:"relays,omitempty"`
+	// In how many a keeper's word has just ended the wait, and why it has not in one of the rest.
+	Vouched       uint32 `protobuf:"varint,5,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	Refusal       string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Waits) Reset() {
+	*x = Waits{}
+	mi := &file_strandline_wire_witness_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Waits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Waits) ProtoMessage() {}
+
+func (x *Waits) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_wire_witness_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Waits.ProtoReflect.Descriptor instead.
+func (*Waits) Descriptor() ([]byte, []int) {
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Waits) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Waits) GetStrands() uint32 {
+	if x != nil {
+		return x.Strands
+	}
+	return 0
+}
+
+func (x *Waits) GetAwaited() [][]byte {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *Waits) GetRelays() []string {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+func (x *Waits) GetVouched() uint32 {
+	if x != nil {
+		return x.Vouched
+	}
+	return 0
+}
+
+func (x *Waits) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 // OwnTickets is the record that a node keeps at its own relays, to find its strands if it loses its disk.
 type OwnTickets struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -767,7 +854,7 @@ type OwnTickets struct {
 
 func (x *OwnTickets) Reset() {
 	*x = OwnTickets{}
-	mi := &file_strandline_wire_witness_proto_msgTypes[7]
+	mi := &file_strandline_wire_witness_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +866,7 @@ func (x *OwnTickets) String() string {
 func (*OwnTickets) ProtoMessage() {}
 
 func (x *OwnTickets) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_witness_proto_msgTypes[7]
+	mi := &file_strandline_wire_witness_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +879,7 @@ func (x *OwnTickets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnTickets.ProtoReflect.Descriptor instead.
 func (*OwnTickets) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{7}
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OwnTickets) GetTickets() []*OwnTicket {
@@ -841,7 +928,7 @@ type OwnTicket struct {
 
 func (x *OwnTicket) Reset() {
 	*x = OwnTicket{}
-	mi := &file_strandline_wire_witness_proto_msgTypes[8]
+	mi := &file_strandline_wire_witness_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +940,7 @@ func (x *OwnTicket) String() string {
 func (*OwnTicket) ProtoMessage() {}
 
 func (x *OwnTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_witness_proto_msgTypes[8]
+	mi := &file_strandline_wire_witness_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +953,7 @@ func (x *OwnTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnTicket.ProtoReflect.Descriptor instead.
 func (*OwnTicket) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{8}
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OwnTicket) GetStrand() []byte {
@@ -958,7 +1045,14 @@ const file_strandline_wire_witness_proto_rawDesc = "" +
 	"\n" +
 	"votes_from\x18\f \x01(\x04R\tvotesFrom\x12\x19\n" +
 	"\bvotes_in\x18\r \x01(\x04R\avotesIn\x12!\n" +
-	"\fseen_further\x18\x0e \x01(\fR\vseenFurtherJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xba\x01\n" +
+	"\fseen_further\x18\x0e \x01(\fR\vseenFurtherJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\x99\x01\n" +
+	"\x05Waits\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
+	"\astrands\x18\x02 \x01(\rR\astrands\x12\x18\n" +
+	"\aawaited\x18\x03 \x03(\fR\aawaited\x12\x16\n" +
+	"\x06relays\x18\x04 \x03(\tR\x06relays\x12\x18\n" +
+	"\avouched\x18\x05 \x01(\rR\avouched\x12\x18\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\"\xba\x01\n" +
 	"\n" +
 	"OwnTickets\x124\n" +
 	"\atickets\x18\x01 \x03(\v2\x1a.strandline.wire.OwnTicketR\atickets\x12!\n" +
@@ -986,7 +1080,7 @@ func file_strandline_wire_witness_proto_rawDescGZIP() []byte {
 }
 
 var file_strandline_wire_witness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_strandline_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_strandline_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_strandline_wire_witness_proto_goTypes = []any{
 	(Ending_Cause)(0),  // 0: strandline.wire.Ending.Cause
 	(*Mark)(nil),       // 1: strandline.wire.Mark
@@ -996,26 +1090,27 @@ var file_strandline_wire_witness_proto_goTypes = []any{
 	(*Lineage)(nil),    // 5: strandline.wire.Lineage
 	(*Ending)(nil),     // 6: strandline.wire.Ending
 	(*Attendance)(nil), // 7: strandline.wire.Attendance
-	(*OwnTickets)(nil), // 8: strandline.wire.OwnTickets
-	(*OwnTicket)(nil),  // 9: strandline.wire.OwnTicket
-	(*Stamp)(nil),      // 10: strandline.wire.Stamp
-	(*Council)(nil),    // 11: strandline.wire.Council
-	(*Claim)(nil),      // 12: strandline.wire.Claim
-	(*Membership)(nil), // 13: strandline.wire.Membership
+	(*Waits)(nil),      // 8: strandline.wire.Waits
+	(*OwnTickets)(nil), // 9: strandline.wire.OwnTickets
+	(*OwnTicket)(nil),  // 10: strandline.wire.OwnTicket
+	(*Stamp)(nil),      // 11: strandline.wire.Stamp
+	(*Council)(nil),    // 12: strandline.wire.Council
+	(*Claim)(nil),      // 13: strandline.wire.Claim
+	(*Membership)(nil), // 14: strandline.wire.Membership
 }
 var file_strandline_wire_witness_proto_depIdxs = []int32{
 	3,  // 0: strandline.wire.Start.sealing:type_name -> strandline.wire.Sealing
 	4,  // 1: strandline.wire.Sealing.deposits:type_name -> strandline.wire.Deposit
 	4,  // 2: strandline.wire.Sealing.leftovers:type_name -> strandline.wire.Deposit
-	10, // 3: strandline.wire.Lineage.runs:type_name -> strandline.wire.Stamp
+	11, // 3: strandline.wire.Lineage.runs:type_name -> strandline.wire.Stamp
 	6,  // 4: strandline.wire.Lineage.endings:type_name -> strandline.wire.Ending
-	10, // 5: strandline.wire.Lineage.origin:type_name -> strandline.wire.Stamp
+	11, // 5: strandline.wire.Lineage.origin:type_name -> strandline.wire.Stamp
 	0,  // 6: strandline.wire.Ending.cause:type_name -> strandline.wire.Ending.Cause
-	11, // 7: strandline.wire.Attendance.council:type_name -> strandline.wire.Council
-	12, // 8: strandline.wire.Attendance.claims:type_name -> strandline.wire.Claim
-	11, // 9: strandline.wire.Attendance.pending:type_name -> strandline.wire.Council
-	9,  // 10: strandline.wire.OwnTickets.tickets:type_name -> strandline.wire.OwnTicket
-	13, // 11: strandline.wire.OwnTicket.membership:type_name -> strandline.wire.Membership
+	12, // 7: strandline.wire.Attendance.council:type_name -> strandline.wire.Council
+	13, // 8: strandline.wire.Attendance.claims:type_name -> strandline.wire.Claim
+	12, // 9: strandline.wire.Attendance.pending:type_name -> strandline.wire.Council
+	10, // 10: strandline.wire.OwnTickets.tickets:type_name -> strandline.wire.OwnTicket
+	14, // 11: strandline.wire.OwnTicket.membership:type_name -> strandline.wire.Membership
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
@@ -1036,7 +1131,7 @@ func file_strandline_wire_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_wire_witness_proto_rawDesc), len(file_strandline_wire_witness_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,6 +43,35 @@ func (s *Seat) accused() bool {
 	return w.FateOf(m.GetSeatDisk()).Change == store.Replaced || s.isSuperseded(m)
 }
 
+var errNotForKeepers = failure.New(failure.Invalid, "no relay has shown this host's mark, or its folder has been moved or changed, "+
+	"so only its own operator can vouch for it, with `strandline vouch`")
+
+// Waits reports whether [Seat.Vouch] has anything to end or to refuse.
+func (s *Seat) Waits() bool { return s.InDoubt() && !s.Occupied() || s.AwaitsLog() }
+
+// VouchFromAfar is Vouch for a pool's keeper, who can't see the machine. So nothing about the disk may be amiss but its
+// new incarnation, and a relay's mark must have had its chance to accuse it.
+func (s *Seat) VouchFromAfar(ctx context.Context) (vouched bool, err error) {
+	if err := s.awaitRelaysWord(ctx); err != nil {
+		return false, err
+	}
+	switch w := s.Device.Witness; {
+	case s.accused():
+		return false, errAccused
+	case !w.HasMark() || s.Membership().GetSeatDisk() != w.Disk():
+		return false, errNotForKeepers
+	}
+	return s.Vouch(ctx)
+}
+
+// awaitRelaysWord returns once the relays have had their time to show the node's mark.
+func (s *Seat) awaitRelaysWord(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, timing.Pursuit, errUnasked)
+	defer cancel()
+	w := s.Device.Witness
+	return s.Replica.Advanced().Until(ctx, func() bool { return w.Asked(true) || w.Asked(s.isOnlyVoter()) })
+}
+
 // Vouch takes the operator's word that this disk holds all that the device last had, and that no other copy of it will run.
 // It reports whether that has ended a doubt. The word is for this once, and evidence that comes later still stops the voter.
 func (s *Seat) Vouch(ctx context.Context) (vouched bool, err error) {
@@ -60,9 +89,7 @@ func (s *Seat) Vouch(ctx context.Context) (vouched bool, err error) {
 	if !w.Settled() {
 		return false, store.ErrFull
 	}
-	asking, cancel := context.WithTimeoutCause(ctx, timing.Pursuit, errUnasked)
-	defer cancel()
-	if err := s.Replica.Advanced().Until(asking, func() bool { return w.Asked(true) || w.Asked(s.isOnlyVoter()) }); err != nil {
+	if err := s.awaitRelaysWord(ctx); err != nil {
 		return false, err
 	}
 	if err := s.proving.LockUnless(ctx); err != nil {

@@ -3,6 +3,7 @@ package strand
 import (
 	"context"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/council"
@@ -10,12 +11,29 @@ import (
 
 // Vouch is [voting.Seat.Vouch].
 func (s *Strand) Vouch(ctx context.Context) (vouched bool, err error) {
+	return s.vouch(ctx, s.seat.Vouch)
+}
+
+// VouchFromAfar is [voting.Seat.VouchFromAfar].
+func (s *Strand) VouchFromAfar(ctx context.Context) (vouched bool, err error) {
+	return s.vouch(ctx, s.seat.VouchFromAfar)
+}
+
+func (s *Strand) vouch(ctx context.Context, how func(context.Context) (bool, error)) (vouched bool, err error) {
 	ctx, done, err := s.local.Bind(ctx)
 	if err != nil {
 		return false, err
 	}
 	defer done()
-	return s.seat.Vouch(ctx)
+	return how(ctx)
+}
+
+// OwnWait reports whether this device can't vote for want of proof of its disk, and whose answers would be proof.
+func (s *Strand) OwnWait() (voters []ids.Device, relays []string, waits bool) {
+	if !s.seat.Waits() {
+		return nil, nil, false
+	}
+	return s.seat.Awaited(), s.seat.AwaitedRelays(), true
 }
 
 // Waiting returns a voter that has restarted and waits for others: this device, or one that a majority lacks.

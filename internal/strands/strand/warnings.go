@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -34,7 +35,7 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 		"If they are gone for good, or most were restored from old backups, an admin can run `strandline recover`")
 	warn(len(awaited) > 0, "%s. %s", courier.Wait{Awaited: awaited}.Explain("this device"), courier.VouchAdvice)
 	relays := s.seat.AwaitedRelays()
-	warn(len(awaited) > 0 && len(relays) > 0, "this device stopped cleanly, so it also votes again as soon as it hears from the relays that hold its seal: %s", relayaddr.HostPorts(relays))
+	warn(len(awaited) > 0 && len(relays) > 0, "this device stopped cleanly, so it also votes again as soon as it hears from the relays that hold its seal: %s", strings.Join(relayaddr.HostPorts(relays), ", "))
 	warn(s.seat.AwaitsLog(), "this device has restarted, and helps to elect no leader that lacks the entries which another storage device then had. %s", courier.VouchAdvice)
 	warn(s.seat.BelowFloor() && m.GetFloorAfterLoss(), "this device's disk is an old one, and it waits for the entries that another storage device has. Bring every storage device online")
 	warn(s.seat.AwaitsOperator(), "this device is the only storage, and its folder has been moved or restored. It votes once every relay of the strands "+

@@ -215,6 +215,9 @@ func (w *Witness) Unwitnessed() bool {
 	return !m.reached(allAnswered) && !m.reached(markShown) && (m.reached(allTried) || m.reached(patienceOver))
 }
 
+// HasMark reports whether a relay has shown this run the node's mark, or that none is needed.
+func (w *Witness) HasMark() bool { return w.marks.reached(markShown) }
+
 // ForgoMark does now what the lack of a mark would once every relay had answered, which may change [Witness.Disk].
 func (w *Witness) ForgoMark() { w.marks.doubtUnlessShown() }
 

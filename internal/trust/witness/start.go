@@ -51,6 +51,9 @@ type start struct {
 // Incarnation names an unbroken line of runs, each of which is known to have found the disk as the one before left it.
 func (w *Witness) Incarnation() uint64 { return w.start.incarnation }
 
+// Run is different for each start of the node.
+func (w *Witness) Run() uint64 { return w.run }
+
 // Trusted reports whether the operator has said that the disk never goes back.
 func (w *Witness) Trusted() bool { return w.start.trusted }
 

@@ -16,3 +16,8 @@ func (c *Client) Vouch(ctx context.Context) (strandline.Vouching, error) {
 func (s *Strand) Vouch(ctx context.Context) (strandline.Vouching, error) {
 	return call[strandline.Vouching](ctx, s.client, http.MethodPost, s.path+"/vouch", nil)
 }
+
+// VouchForPool says so, as a keeper, for each of a pool's hosts that waits.
+func (c *Client) VouchForPool(ctx context.Context, pool string) (strandline.PoolVouching, error) {
+	return call[strandline.PoolVouching](ctx, c, http.MethodPost, poolPath(pool)+"/vouch", nil)
+}
