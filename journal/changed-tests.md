@@ -649,3 +649,10 @@ That reader also judged the forms that earlier second readers had written in pla
 | `TestSpentKeysLoseTheirResultsThoughNoNewKeyFollows` was expected to fail. It now demands that the results stay while the key is live, and go at an unkeyed write an hour later, where it had waited three. It no longer forgets the key, which `TestForgettingGivesBackTheRoomOfAnIdleStrandsKeys` does | Not yet read |
 | `TestARecoveryNamesTheOutlinesThatWouldNotTellItOfRemovals` showed a removed admin let back in. As `TestARecoveryStopsForAnOutlineThatWithholdsARemoval` it demands a refusal on the same set-up, and then the same warning once the admin has answered | Not yet read |
 | `TestAMemberThatSharesARelayWithAMajorityCommits` vouches for an only voter only if that has also lost power. Its seeds, steps and limits are unchanged, and all pass | Not yet read |
+
+### Seals
+
+| Change | Verdict |
+|---|---|
+| `TestAnUpgradeFromTheFirstReleaseNeedsNeitherEveryVoterNorEveryRelay` makes its old folders by stopping today's program, which now leaves a seal that no such folder has. It takes the relays down before that stop, and not after. Its demands are the same | Not yet read |
+| The simulator's nodes have two relays, where they had one, and it draws three more changes: `outlastReboots`, and `useSealTwice` twice. `strandlab faults` draws `clean-reboots`, `sealed-rollback` and `sealed-clone`. So each seed now tells another story. No fault or check is gone | Not yet read |

@@ -53,12 +53,12 @@ func TestAMajorityThatHasNeverFiledAMarkGoesOnAfterItsUpgrade(t *testing.T) {
 func TestAnUpgradeFromTheFirstReleaseNeedsNeitherEveryVoterNorEveryRelay(t *testing.T) {
 	runRelayed(t, 3, nil, func(c *cluster, r *relays) {
 		c.devices[0].mustExec(increment)
+		for i := range r.addresses {
+			r.restart(i, true) // first, since that release left no seal either
+		}
 		for _, d := range c.devices {
 			d.stop()
 			d.predateMarks()
-		}
-		for i := range r.addresses {
-			r.restart(i, true)
 		}
 		c.devices[0].start()
 		c.devices[1].start()
