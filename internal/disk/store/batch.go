@@ -173,7 +173,7 @@ func (kv *keyValues) SyncRecords() error {
 			if err := errors.Join(db.Set(pulseKey, progress.encode(), pebble.Sync), kv.fs.err()); err != nil {
 				return err
 			}
-			if err := kv.insist(func() error { return kv.seal.pulse.commitsSynced(commits) }); err != nil {
+			if err := kv.insist(func() error { return kv.nameplate.pulse.commitsSynced(commits) }); err != nil {
 				return err
 			}
 			return kv.afterSync(Progress{Batches: commits})

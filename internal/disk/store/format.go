@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// The seal's first line names the folder's format, and a program refuses a format that it doesn't know.
+// The nameplate's first line names the folder's format, and a program refuses a format that it doesn't know.
 // Format 2 has records of which a program without levels would ignore a part. Format 3 adds the node's log, without
 // which a program would forget its latest votes and commits.
 const (
@@ -19,16 +19,16 @@ const (
 
 func isEarlierFormat(line string) bool { return line == firstFormatLine || line == secondFormatLine }
 
-// sealText adds a line with the checksum of the rest. Every format ends so, which tells a later one from a flipped bit.
-func sealText(body string) []byte {
+// checksummed adds a line with the checksum of the rest. Every format ends so, which tells a later one from a flipped bit.
+func checksummed(body string) []byte {
 	return fmt.Appendf(nil, "%s%08x\n", body, crc32.ChecksumIEEE([]byte(body)))
 }
 
-// splitSeal returns a seal's first line and the rest of its body, or nothing if it is damaged.
-func splitSeal(text []byte) (format, rest string) {
+// splitNameplate returns a nameplate's first line and the rest of its body, or nothing if it is damaged.
+func splitNameplate(text []byte) (format, rest string) {
 	const checksumLine = 9
 	body := string(text[:max(len(text)-checksumLine, 0)])
-	if !bytes.Equal(text, sealText(body)) {
+	if !bytes.Equal(text, checksummed(body)) {
 		return "", ""
 	}
 	format, rest, _ = strings.Cut(body, "\n")
@@ -37,28 +37,28 @@ func splitSeal(text []byte) (format, rest string) {
 
 // checkFormat refuses a folder of a later format, which might otherwise be set aside as damaged.
 func checkFormat(f folder) error {
-	text, err := f.read(sealFile)
-	if format, _ := splitSeal(text); format != "" && format != formatLine && !isEarlierFormat(format) {
+	text, err := f.read(nameplateFile)
+	if format, _ := splitNameplate(text); format != "" && format != formatLine && !isEarlierFormat(format) {
 		return errors.New("a newer version of Strandline has used this folder; upgrade to use it")
 	}
 	return err
 }
 
-// withoutFormat returns a seal as the first format had it. Fingerprints go by that, so raising the format leaves it the same seal.
+// withoutFormat returns a nameplate as the first format had it. Fingerprints go by that, so raising the format leaves it the same nameplate.
 func withoutFormat(text []byte) []byte {
-	if format, rest := splitSeal(text); format != "" {
-		return sealText(firstFormatLine + rest)
+	if format, rest := splitNameplate(text); format != "" {
+		return checksummed(firstFormatLine + rest)
 	}
 	return text
 }
 
-// raiseFormat overwrites a seal of an earlier format, and reports whether it had to. It stays the same file, so a crash
+// raiseFormat overwrites a nameplate of an earlier format, and reports whether it had to. It stays the same file, so a crash
 // before its new times are recorded leaves the folder touched, as a chown does, and not copied.
 func raiseFormat(f folder) (raised bool, err error) {
-	text, err := f.read(sealFile)
-	format, rest := splitSeal(text)
+	text, err := f.read(nameplateFile)
+	format, rest := splitNameplate(text)
 	if !isEarlierFormat(format) {
 		return false, err
 	}
-	return true, f.overwrite(sealFile, sealText(formatLine+rest), 0)
+	return true, f.overwrite(nameplateFile, checksummed(formatLine+rest), 0)
 }

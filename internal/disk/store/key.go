@@ -47,7 +47,7 @@ func loadKey(f folder) (ed25519.PrivateKey, error) {
 func readOwner(f folder) (ids.Device, error) {
 	text, err := f.read(ownerFile)
 	line, _, _ := strings.Cut(string(text), "\n")
-	if string(text) != string(sealText(line+"\n")) {
+	if string(text) != string(checksummed(line+"\n")) {
 		return ids.Device{}, err
 	}
 	owner, _ := ids.ParseDevice(line)
@@ -72,7 +72,7 @@ func (s *Store) Own() {
 	s.owning.Do(func() {
 		self := ids.DeviceOf(s.key)
 		if owner, err := readOwner(s.folder); err == nil && owner != self {
-			_ = s.folder.write(ownerFile, sealText(self.String()+"\n"))
+			_ = s.folder.write(ownerFile, checksummed(self.String()+"\n"))
 		}
 	})
 }

@@ -17,16 +17,16 @@ import (
 // keyValues is the life of the Pebble database: opened, read-only for as long as the disk is full, and closed.
 type keyValues struct {
 	*health
-	fs       *patientFS
-	sectors  *sectorFS
-	seal     seal
-	syncs    syncGroup
-	after    atomic.Pointer[func(Progress) error]
-	nodeLog  *nodeLog
-	flagged  atomic.Bool // damageFlag has been written
-	reported atomic.Bool // damaged is closed, or about to be
-	damaged  chan struct{}
-	rebuilt  bool
+	fs        *patientFS
+	sectors   *sectorFS
+	nameplate nameplate
+	syncs     syncGroup
+	after     atomic.Pointer[func(Progress) error]
+	nodeLog   *nodeLog
+	flagged   atomic.Bool // damageFlag has been written
+	reported  atomic.Bool // damaged is closed, or about to be
+	damaged   chan struct{}
+	rebuilt   bool
 	// attending counts the work that Attend has started, and that has not ended.
 	attending atomic.Int32
 
@@ -43,9 +43,9 @@ type keyValues struct {
 }
 
 func openKeyValues(f folder, device ids.Device, told LogMark, o Options) (*keyValues, error) {
-	kv := &keyValues{health: newHealth(f, o.Logger), seal: seal{folder: f, device: device}, damaged: make(chan struct{})}
+	kv := &keyValues{health: newHealth(f, o.Logger), nameplate: nameplate{folder: f, device: device}, damaged: make(chan struct{})}
 	kv.sectors = &sectorFS{FS: f.fs, probes: f}
-	kv.fs = &patientFS{FS: kv.sectors, health: kv.health, vouch: kv.seal.pulse.manifestSynced}
+	kv.fs = &patientFS{FS: kv.sectors, health: kv.health, vouch: kv.nameplate.pulse.manifestSynced}
 	kv.nodeLog = newNodeLog(kv)
 	kv.nodeLog.told = told
 	kv.lostFolder = func(cause error) { kv.reportDamage("the data folder", cause) }
@@ -54,7 +54,7 @@ func openKeyValues(f folder, device ids.Device, told LogMark, o Options) (*keyVa
 		return nil, err
 	}
 	var err error
-	if kv.seal.lastStop, err = readLastStop(f); err != nil {
+	if kv.nameplate.lastStop, err = readLastStop(f); err != nil {
 		return nil, err
 	}
 	flagged, err := f.has(damageFlag)
@@ -127,11 +127,11 @@ func (kv *keyValues) checkRoom() error {
 func (kv *keyValues) confirmLog() error {
 	if err := kv.nodeLog.repeatLastWrite(); err != nil {
 		if last := kv.nodeLog.doubted.Load(); last.overstated { // for the next start, which may not be told
-			_ = kv.seal.noteLog(last.at) // the kernel's cache is enough, since only that can have more
+			_ = kv.nameplate.noteLog(last.at) // the kernel's cache is enough, since only that can have more
 		}
 		return err
 	}
-	if err := kv.seal.noteLog(kv.Synced().Log); err != nil {
+	if err := kv.nameplate.noteLog(kv.Synced().Log); err != nil {
 		return err
 	}
 	kv.nodeLog.endDoubt()
@@ -191,7 +191,7 @@ func (kv *keyValues) openAs(readOnly bool) error {
 	if err != nil {
 		return err
 	}
-	if kv.seal.id == 0 {
+	if kv.nameplate.id == 0 {
 		err = kv.check(db)
 	} else {
 		err = kv.checkAgain(db)
@@ -213,7 +213,7 @@ func (kv *keyValues) arm(db *pebble.DB) error {
 	if err := kv.nodeLog.prepare(); err != nil {
 		return fmt.Errorf("prepare the log: %w", err)
 	}
-	if kv.seal.lostLog && !kv.seal.intact {
+	if kv.nameplate.lostLog && !kv.nameplate.intact {
 		// The disk id goes first, since salvaging erases the evidence against it.
 		if err := errors.Join(forgetIDs(db), kv.fs.err()); err != nil {
 			return err
@@ -222,10 +222,10 @@ func (kv *keyValues) arm(db *pebble.DB) error {
 			return fmt.Errorf("salvage the log: %w", err)
 		}
 	}
-	intact, files := kv.seal.intact, kv.seal.past.files
-	if err := cmp.Or(kv.seal.arm(db, kv.Synced()), kv.fs.err()); err != nil {
+	intact, files := kv.nameplate.intact, kv.nameplate.past.files
+	if err := cmp.Or(kv.nameplate.arm(db, kv.Synced()), kv.fs.err()); err != nil {
 		if kv.fs.err() != nil { // Pebble was told that its writes succeeded
-			kv.seal.intact, kv.seal.past.files = intact, files
+			kv.nameplate.intact, kv.nameplate.past.files = intact, files
 		}
 		return err
 	}
@@ -238,7 +238,7 @@ func (kv *keyValues) check(db *pebble.DB) error {
 	if err := verify(db); err != nil {
 		return classify(err)
 	}
-	sealed, err := kv.folder.has(sealFile)
+	named, err := kv.folder.has(nameplateFile)
 	if err != nil {
 		return err
 	}
@@ -246,11 +246,11 @@ func (kv *keyValues) check(db *pebble.DB) error {
 	if err != nil {
 		return fmt.Errorf("read the log: %w", err)
 	}
-	commits, broken, err := kv.seal.check(db, LogMark(kv.nodeLog.durable.Load()), loss)
-	if kv.sectors.presuming.Load() && (kv.seal.lostLog || broken != "") {
+	commits, broken, err := kv.nameplate.check(db, LogMark(kv.nodeLog.durable.Load()), loss)
+	if kv.sectors.presuming.Load() && (kv.nameplate.lostLog || broken != "") {
 		return errBadSector
 	}
-	if broken != "" && sealed {
+	if broken != "" && named {
 		kv.log.Warn("the data folder has a new identity, and will not vote until the other storage devices have confirmed it", "reason", broken)
 	}
 	kv.syncs.committed.Store(commits)
@@ -270,7 +270,7 @@ func (kv *keyValues) checkAgain(db *pebble.DB) error {
 
 // DiskID is stable through restarts, crashes and power cuts. It changes when the folder was copied, restored,
 // emptied or found damaged.
-func (kv *keyValues) DiskID() uint64 { return kv.seal.id }
+func (kv *keyValues) DiskID() uint64 { return kv.nameplate.id }
 
 // reading runs use with the database, which stays open until it returns. Calls may nest.
 func (kv *keyValues) reading(use func(*pebble.DB) error) error {
@@ -375,5 +375,5 @@ func (kv *keyValues) close() error {
 	if kv.db == nil {
 		return nil
 	}
-	return errors.Join(kv.db.Close(), kv.seal.pulse.close())
+	return errors.Join(kv.db.Close(), kv.nameplate.pulse.close())
 }

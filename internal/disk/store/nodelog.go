@@ -196,14 +196,14 @@ func (n *nodeLog) writePending() error {
 	}
 	began := time.Now()
 	var end LogMark
-	err := n.kv.writing(func(*pebble.DB) error { // which first seals a folder that was opened on a full disk
+	err := n.kv.writing(func(*pebble.DB) error { // which first writes the nameplate of a folder that was opened on a full disk
 		writer, frames, at := n.takePending()
 		end = at + LogMark(len(frames))
 		writer.stamp(frames, at)
 		if err := n.kv.insist(func() error { return writer.writeDurably(frames, at) }); err != nil {
 			return err
 		}
-		if err := n.kv.insist(func() error { return n.kv.seal.pulse.logSynced(end) }); err != nil {
+		if err := n.kv.insist(func() error { return n.kv.nameplate.pulse.logSynced(end) }); err != nil {
 			return err
 		}
 		return n.kv.insist(func() error { return n.kv.afterSync(Progress{Log: end}) })

@@ -28,7 +28,7 @@ var pastKey = []byte("!past")
 
 // past is what a folder knows of its earlier disk ids.
 type past struct {
-	// files sums up the inodes of the seal and the pulse, as of the present id.
+	// files sums up the inodes of the nameplate and the pulse, as of the present id.
 	files  uint64
 	former []formerID // oldest first
 }
@@ -66,11 +66,11 @@ func (p *past) end(id uint64, change Change) {
 
 // ChangeSince returns the most doubtful thing that has happened to the folder since it had a disk id.
 func (kv *keyValues) ChangeSince(id uint64) Change {
-	if id == kv.seal.id {
+	if id == kv.nameplate.id {
 		return Unchanged
 	}
 	worst := Touched
-	for _, f := range slices.Backward(kv.seal.past.former) {
+	for _, f := range slices.Backward(kv.nameplate.past.former) {
 		if worst = max(worst, f.change); f.id == id {
 			return worst
 		}
@@ -79,12 +79,12 @@ func (kv *keyValues) ChangeSince(id uint64) Change {
 }
 
 // CopiedFrom returns the disk id of the folder that this one is a copy of, if this is the copy's first run, or else 0.
-func (kv *keyValues) CopiedFrom() uint64 { return kv.seal.copiedFrom }
+func (kv *keyValues) CopiedFrom() uint64 { return kv.nameplate.copiedFrom }
 
 // FirstID returns the earliest disk id that these very files are known to have had.
 func (kv *keyValues) FirstID() uint64 {
-	id := kv.seal.id
-	for _, f := range slices.Backward(kv.seal.past.former) {
+	id := kv.nameplate.id
+	for _, f := range slices.Backward(kv.nameplate.past.former) {
 		if f.change == Copied {
 			break
 		}

@@ -164,7 +164,7 @@ func (kv *keyValues) setAside() error {
 		return err
 	}
 	// Whatever is salvaged, the old disk id must not come back.
-	if err := kv.seal.destroy(); err != nil {
+	if err := kv.nameplate.destroy(); err != nil {
 		return err
 	}
 	if there, err := kv.folder.has(pebbleFolder); !there { // it was deleted, or a crash came after the rename below

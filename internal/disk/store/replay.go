@@ -13,7 +13,7 @@ import (
 )
 
 // replay reads the node's log as the store opens, and writes nothing. If part of the log is lost, it says which.
-// A loss at the very end looks like a torn write, and only the marks that the seal checks can show it.
+// A loss at the very end looks like a torn write, and only the marks that the nameplate checks can show it.
 func (n *nodeLog) replay(db *pebble.DB) (loss string, err error) {
 	n.strands, n.segments, n.leftovers, n.purgeTo = map[ids.Strand]*Log{}, nil, nil, 0
 	n.live.Store(0)

@@ -175,7 +175,7 @@ func (f *sectorFile) hasBadSector(offset int64, length int) bool {
 // it counts at worst as a copy.
 func dropUnreadable(f folder, log *slog.Logger) error {
 	s := &sectorFS{FS: f.fs, probes: f}
-	for _, name := range []string{ownerFile, sealFile, pulseFile, stoppedFile} {
+	for _, name := range []string{ownerFile, nameplateFile, pulseFile, stoppedFile} {
 		err := s.patiently(func() error {
 			_, err := folder{s, f.dir}.read(name)
 			return err

@@ -158,7 +158,7 @@ func randomText(n int) string {
 }
 
 func TestAFileOfOneSectorThatCanNeverBeReadStopsNoStart(t *testing.T) {
-	for suffix, rebuilt := range map[string]bool{".sst": true, "MANIFEST-000001": true, ownerFile: false, sealFile: false, pulseFile: false, stoppedFile: false} {
+	for suffix, rebuilt := range map[string]bool{".sst": true, "MANIFEST-000001": true, ownerFile: false, nameplateFile: false, pulseFile: false, stoppedFile: false} {
 		t.Run(suffix, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				fs := vfs.NewMem()

@@ -14,7 +14,7 @@ import (
 // mv, cp and tar leave what they write in the kernel's cache. A power cut would empty those files, and take with them
 // all that the node has since acknowledged.
 
-// settleKey makes durable what can be put back or renamed without touching the seal: the key, and the folder's own name.
+// settleKey makes durable what can be put back or renamed without touching the nameplate: the key, and the folder's own name.
 func settleKey(f folder) error {
 	for dir := f.dir; dir != f.fs.PathDir(dir); dir = f.fs.PathDir(dir) {
 		_ = folder{f.fs, f.fs.PathDir(dir)}.sync() // these are not the node's own, and may be closed to it

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// copyUnsynced copies a file or a folder as cp does. A file in memory has no inode to show that, so it leaves the seal out.
+// copyUnsynced copies a file or a folder as cp does. A file in memory has no inode to show that, so it leaves the nameplate out.
 func copyUnsynced(t *testing.T, from, to vfs.FS, path string) {
 	info, err := from.Stat(path)
 	ok(t, err)
@@ -17,7 +17,7 @@ func copyUnsynced(t *testing.T, from, to vfs.FS, path string) {
 		names, err := from.List(path)
 		ok(t, errors.Join(err, to.MkdirAll(path, 0o700)))
 		for _, name := range names {
-			if name != sealFile {
+			if name != nameplateFile {
 				copyUnsynced(t, from, to, from.PathJoin(path, name))
 			}
 		}

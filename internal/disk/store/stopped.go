@@ -28,7 +28,7 @@ type lastStop struct {
 }
 
 // noteStop is called once the key-value space has been closed.
-func (s *seal) noteStop() error {
+func (s *nameplate) noteStop() error {
 	f, disk, held := s.folder, s.id, Progress{s.pulse.last.commits, s.pulse.last.logged}
 	if !s.intact {
 		return nil // the disk has been full since the start, and doesn't hold the id
@@ -57,7 +57,7 @@ func readLastStop(f folder) (last lastStop, err error) {
 	return last, err
 }
 
-// judge says what has happened to a folder whose seal has been touched, given the disk id and what it holds.
+// judge says what has happened to a folder whose nameplate has been touched, given the disk id and what it holds.
 func (l lastStop) judge(disk uint64, held Progress) Change {
 	switch {
 	case l.said.Born == 0 || l.file.Born == 0:

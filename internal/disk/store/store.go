@@ -141,7 +141,7 @@ func (s *Store) Close() error {
 	s.nodeLog.close()
 	err := errors.Join(append(errs, s.close())...)
 	if err == nil {
-		_ = s.seal.noteStop() // without it, the next run is only more careful
+		_ = s.nameplate.noteStop() // without it, the next run is only more careful
 	}
 	return errors.Join(err, s.lock.Close())
 }

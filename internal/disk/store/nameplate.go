@@ -16,18 +16,18 @@ import (
 
 // A restored backup passes every checksum, so two small files watch for one.
 //
-// The seal is written once for each format. No copy can have its inode and change time, which the key-value space remembers.
-// A restore that skips unchanged files leaves the seal alone, so the pulse changes after every sync. If the restore
+// The nameplate is written once for each format. No copy can have its inode and change time, which the key-value space remembers.
+// A restore that skips unchanged files leaves the nameplate alone, so the pulse changes after every sync. If the restore
 // skips it too, it is ahead of the key-value space. If not, it is a new file, or its times no longer agree:
 // only a tool that sets the modification time makes that differ from the change time.
 const (
-	sealFile  = "seal"
-	pulseFile = "pulse"
+	nameplateFile = "seal" // as the first release called it
+	pulseFile     = "pulse"
 )
 
 var (
-	sealKey  = []byte("!seal")  // the disk id, then the fingerprint
-	pulseKey = []byte("!pulse") // the Progress as of the last sync of batches
+	nameplateKey = []byte("!seal")  // the disk id, then the fingerprint
+	pulseKey     = []byte("!pulse") // the Progress as of the last sync of batches
 )
 
 // fileIdentity is what a file system knows of a file and a copy can't reproduce. It is zero where that is nothing.
@@ -42,7 +42,7 @@ type fileIdentity struct {
 	Backdated bool
 }
 
-type seal struct {
+type nameplate struct {
 	folder folder
 	device ids.Device
 	id     uint64
@@ -58,8 +58,8 @@ type seal struct {
 
 // check sets the disk id, and returns the count of commits. If the id is new, it says why.
 // It is told where the log ends, and of any loss that reading it has shown.
-func (s *seal) check(db *pebble.DB, logEnd LogMark, logLoss string) (commits uint64, broken string, err error) {
-	record, err1 := get(db, sealKey)
+func (s *nameplate) check(db *pebble.DB, logEnd LogMark, logLoss string) (commits uint64, broken string, err error) {
+	record, err1 := get(db, nameplateKey)
 	count, err2 := get(db, pulseKey)
 	history, err3 := get(db, pastKey)
 	last, err4 := readPulse(s.folder)
@@ -101,8 +101,8 @@ func (s *seal) check(db *pebble.DB, logEnd LogMark, logLoss string) (commits uin
 	return commits, broken, nil
 }
 
-// explain says why a folder with all its synced writes, but a changed seal, loses its former id. It returns "" if it keeps it.
-func (s *seal) explain(record []byte, history past, found sealFiles, held Progress) (broken string) {
+// explain says why a folder with all its synced writes, but a changed nameplate, loses its former id. It returns "" if it keeps it.
+func (s *nameplate) explain(record []byte, history past, found nameplateFiles, held Progress) (broken string) {
 	former, change := binary.LittleEndian.Uint64(record), Copied
 	// The first release didn't record which files they were, except as part of the fingerprint.
 	if found.files != 0 && found.files == history.files || history.files == 0 && bytes.Equal(record[8:], found.untouched) {
@@ -123,45 +123,45 @@ func (s *seal) explain(record []byte, history past, found sealFiles, held Progre
 	return broken
 }
 
-// sealFiles describes the seal and the pulse.
-type sealFiles struct {
+// nameplateFiles describes the nameplate and the pulse.
+type nameplateFiles struct {
 	// fingerprint sums up everything about them that must not change, and files only which files they are.
 	fingerprint []byte
 	files       uint64
-	// untouched is the fingerprint that these files had when the seal was written, or nil if it is a later copy.
+	// untouched is the fingerprint that these files had when the nameplate was written, or nil if it is a later copy.
 	untouched []byte
 }
 
-func (s *seal) inspect() (found sealFiles, err error) {
-	for _, name := range []string{sealFile, pulseFile} {
+func (s *nameplate) inspect() (found nameplateFiles, err error) {
+	for _, name := range []string{nameplateFile, pulseFile} {
 		if there, err := s.folder.has(name); !there {
-			return sealFiles{fingerprint: []byte("missing")}, err
+			return nameplateFiles{fingerprint: []byte("missing")}, err
 		}
 	}
-	text, err1 := s.folder.read(sealFile)
+	text, err1 := s.folder.read(nameplateFile)
 	text = withoutFormat(text)
-	sealed, err2 := identify(s.folder.fs, s.folder.path(sealFile))
+	plate, err2 := identify(s.folder.fs, s.folder.path(nameplateFile))
 	pulse, err3 := identify(s.folder.fs, s.folder.path(pulseFile))
 	fingerprint := func(changed int64, backdated bool) []byte {
-		sum := sha256.Sum256(fmt.Appendf(nil, "%x %x %d %d %d %t", s.device[:], text, sealed.Inode, changed, pulse.Inode, backdated))
+		sum := sha256.Sum256(fmt.Appendf(nil, "%x %x %d %d %d %t", s.device[:], text, plate.Inode, changed, pulse.Inode, backdated))
 		return sum[:]
 	}
-	found.fingerprint = fingerprint(sealed.Changed, pulse.Backdated)
-	found.files = xxh3.Hash(fmt.Appendf(nil, "%x %x %d %d %d", s.device[:], text, sealed.Inode, sealed.Born, pulse.Inode))
-	if sealed.Born <= sealed.Modified {
-		found.untouched = fingerprint(sealed.Modified, false)
+	found.fingerprint = fingerprint(plate.Changed, pulse.Backdated)
+	found.files = xxh3.Hash(fmt.Appendf(nil, "%x %x %d %d %d", s.device[:], text, plate.Inode, plate.Born, pulse.Inode))
+	if plate.Born <= plate.Modified {
+		found.untouched = fingerprint(plate.Modified, false)
 	}
 	return found, errors.Join(err1, err2, err3)
 }
 
 // arm records a new disk id if there is one, and opens the pulse. It must precede every other write.
-func (s *seal) arm(db *pebble.DB, held Progress) error {
+func (s *nameplate) arm(db *pebble.DB, held Progress) error {
 	if err := settleKey(s.folder); err != nil {
 		return fmt.Errorf("sync the folder: %w", err)
 	}
 	if !s.intact || s.past.files == 0 {
 		if err := s.renew(db, held); err != nil {
-			return fmt.Errorf("seal the folder: %w", err)
+			return fmt.Errorf("nameplate the folder: %w", err)
 		}
 	}
 	raised, err := raiseFormat(s.folder)
@@ -177,8 +177,8 @@ func (s *seal) arm(db *pebble.DB, held Progress) error {
 	return s.pulse.open(s.folder, held)
 }
 
-// noteLog tells the pulse how far the log is durable, before arm. The pulse of a broken seal is evidence, and is left alone.
-func (s *seal) noteLog(end LogMark) error {
+// noteLog tells the pulse how far the log is durable, before arm. The pulse of a broken nameplate is evidence, and is left alone.
+func (s *nameplate) noteLog(end LogMark) error {
 	last, err := readPulse(s.folder)
 	if err != nil || !s.intact {
 		return err
@@ -187,13 +187,13 @@ func (s *seal) noteLog(end LogMark) error {
 	return s.folder.overwrite(pulseFile, last.encode(), 0)
 }
 
-// renew replaces a broken seal first, so that a crash part-way leaves it broken rather than the evidence erased.
-func (s *seal) renew(db *pebble.DB, held Progress) error {
+// renew replaces a broken nameplate first, so that a crash part-way leaves it broken rather than the evidence erased.
+func (s *nameplate) renew(db *pebble.DB, held Progress) error {
 	if !s.intact {
 		if err := settleFiles(s.folder); err != nil { // while the next start would still do it again
 			return err
 		}
-		if err := s.folder.write(sealFile, sealText(formatLine+rand.Text()+"\n")); err != nil {
+		if err := s.folder.write(nameplateFile, checksummed(formatLine+rand.Text()+"\n")); err != nil {
 			return err
 		}
 		if err := s.folder.write(pulseFile, beat{}.encode()); err != nil {
@@ -207,7 +207,7 @@ func (s *seal) renew(db *pebble.DB, held Progress) error {
 	batch := db.NewBatch()
 	defer batch.Close()
 	err = errors.Join(
-		batch.Set(sealKey, append(binary.LittleEndian.AppendUint64(nil, s.id), found.fingerprint...), nil),
+		batch.Set(nameplateKey, append(binary.LittleEndian.AppendUint64(nil, s.id), found.fingerprint...), nil),
 		batch.Set(pastKey, past{found.files, s.past.former}.encode(), nil),
 		batch.Set(pulseKey, held.encode(), nil),
 		batch.Commit(pebble.Sync))
@@ -217,11 +217,11 @@ func (s *seal) renew(db *pebble.DB, held Progress) error {
 	return err
 }
 
-// forgetIDs has every later check give a new disk id that descends from none, until the seal is renewed.
-func forgetIDs(db *pebble.DB) error { return db.Delete(sealKey, pebble.Sync) }
+// forgetIDs has every later check give a new disk id that descends from none, until the nameplate is renewed.
+func forgetIDs(db *pebble.DB) error { return db.Delete(nameplateKey, pebble.Sync) }
 
 // destroy makes the next check give a new disk id.
-func (s *seal) destroy() error {
+func (s *nameplate) destroy() error {
 	s.id, s.intact, s.past, s.copiedFrom, s.lastStop = 0, false, past{}, 0, lastStop{}
-	return errors.Join(s.folder.remove(sealFile), s.folder.remove(pulseFile))
+	return errors.Join(s.folder.remove(nameplateFile), s.folder.remove(pulseFile))
 }

@@ -86,8 +86,8 @@ func TestAfterAStopInGoodOrderAChownIsToldFromARestore(t *testing.T) {
 			home := t.TempDir()
 			dir := filepath.Join(home, "data")
 			s := open(t, dir, Options{})
-			sealed, err := identify(vfs.Default, filepath.Join(dir, sealFile))
-			if ok(t, err); sealed.Born == 0 {
+			plate, err := identify(vfs.Default, filepath.Join(dir, nameplateFile))
+			if ok(t, err); plate.Born == 0 {
 				runIn(t, dir, `! stat -c %W seal 2>/dev/null | grep '^[1-9]'`) // or the skip would hide that none is read
 				t.Skip("this file system keeps no birth times")
 			}
