@@ -16,7 +16,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 | Why a transport of our own? | [The transport](transport.md) and [circuits on datagrams](circuits.md) |
 | How do members find each other with no directory? | [Rendezvous](rendezvous.md) |
 | How can one host keep thousands of strands? | [Idle strands](idle-strands.md) |
-| When may a restarted voter vote? | [Restarts](restarts.md) |
+| When may a restarted voter vote? | [Restarts](restarts.md), [seals](seals.md) |
 | What happens when a majority is lost, and comes back? | [Closing a history](closing.md) |
 | How do releases mix? | [Levels](levels.md) |
 
@@ -110,6 +110,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [What a voter concludes of its disk](disk-states.md)
 - [Evidence from outside the disk, and voters that vouch for one another](voters-in-doubt.md)
 - [A voter that starts votes only on proof](restarts.md)
+- [A clean stop leaves its proof at relays](seals.md)
 - [An only voter's commit waits for a relay](receipts.md)
 - [A salt in each packet's nonce](resumed-nonces.md)
 - [Levels, and the last break of the wire](levels.md)

@@ -656,3 +656,5 @@ That reader also judged the forms that earlier second readers had written in pla
 |---|---|
 | `TestAnUpgradeFromTheFirstReleaseNeedsNeitherEveryVoterNorEveryRelay` makes its old folders by stopping today's program, which now leaves a seal that no such folder has. It takes the relays down before that stop, and not after. Its demands are the same | Not yet read |
 | The simulator's nodes have two relays, where they had one, and it draws three more changes: `outlastReboots`, and `useSealTwice` twice. `strandlab faults` draws `clean-reboots`, `sealed-rollback` and `sealed-clone`. So each seed now tells another story. No fault or check is gone | Not yet read |
+| The known issue `core/five-voters-wait-after-two-reboots` kills its two hosts, where it stopped them cleanly. That no longer waits, as `TestABareMajorityGoesOnThroughCleanReboots` demands | Not yet read |
+| The known issue `core/trusted-disk-waits-after-relay-move` passes, and is deleted. `TestATrustedDiskVotesThoughItWasOffWhileTheRelayChanged` tells its story, and demands the commit | Not yet read |

@@ -1,7 +1,7 @@
 # A voter that starts votes only on proof
 
 **Decision:** the proof is the machine's memory, a roll call of all the voters with a saved claim, a new seat, or the operator's word. Marks and stamps only accuse.
-`internal/trust/witness/start.go` and `internal/roles/voting/doubt.go` have the safety argument.
+`internal/trust/witness/start.go` and `internal/roles/voting/doubt.go` have the safety argument. [Seals](seals.md) have since added a proof for clean stops, so what is said here of reboots now holds for power cuts.
 
 ## The problem
 
@@ -17,7 +17,7 @@ With three voters, commits that need two and restarts that need two can't surviv
 | A roll call at every start (prototype) | Waits | Waits | Kept | Kept |
 | **That, unless the machine's memory answers for the disk** | 1.3 to 1.9 s | Waits, until 2.1 s after the third is back | Kept | Kept |
 
-The times are of real processes on loopback. Before it was built, the rule passed 15 exhaustive searches of a small model, of 176 million states, in which 23 weaker rules each lost a commit. That model is not in this repository, and it missed the first fault below.
+The times are of real processes on loopback. Before it was built, the rule passed 15 exhaustive searches of a small model, of 176 million states, in which 23 weaker rules each lost a commit. That model, less those weaker rules, is now `internal/lab/reboots`. It missed the first fault below.
 
 The prototype gave the disk a new id at each reboot. Peers keep stamps by disk id, so none could then accuse a disk that was rolled back and rebooted. Each strand would also have had to verify its replica by a fresh read, which wakes it. So the incarnation is a second number, which only seats and claims use.
 
@@ -128,7 +128,7 @@ One case that was caught by luck now passes: a snapshot of a machine's memory, t
 
 **A trusted disk has no mark at any relay.** This happens when a host was off while its strand changed relays. Letting `--trust-disk` excuse that was considered and left out: `TestATrustedDiskWithNoMarkWaitsForTheOthers` has a rollback that only this wait catches. One `vouch` ends it.
 No rule can end only the harmless wait. In one run the host was off since before the move. In another it went on after the move, committed with the absent voter over a direct path, and was put back to the same disk. The host, the voter that runs and the new relay hold the same bytes in both.
-A reader refuted that as a proof. The harmful run trusts an old disk, which the manual already excludes. And a missing mark could count only at a relay where the disk has filed before, which keeps that test. It would let a trusted disk pass that went back to before a move, if the new relay had lost its mark, and has not been built: [it gives up a catch to shorten a wait](bugs/trusted-disk-waits-after-relay-move.md).
+A reader refuted that as a proof. The harmful run trusts an old disk, which the manual already excludes. And a missing mark could count only at a relay where the disk has filed before, which keeps that test. It would let a trusted disk pass that went back to before a move, if the new relay had lost its mark, and [has since been built](bugs/trusted-disk-waits-after-relay-move.md).
 
 **A second of five dies while a rebooted one changes its seat.** One voter is away, and the old seat has been removed, so two of four are left. `vouch` has no seat to return to. That lasts about two round trips for each such reboot, and the strand goes on when the absent voters return, or by `recover`. Swapping both seats in one step would end it, but needs joint consensus, in the councils' signatures too: with single steps, a clone on the old seat and two voters are a majority beside the new seat and the other two. That has not been built. `TestVouchingBringsBackAVoterThatIsBetweenTwoSeats` is expected to fail.
 

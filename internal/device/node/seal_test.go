@@ -294,6 +294,23 @@ func TestASealThatTheOperatorsWordHasBypassedIsSpentLater(t *testing.T) {
 	}
 }
 
+func TestATrustedDiskVotesThoughItWasOffWhileTheRelayChanged(t *testing.T) {
+	runWorld(t, 2, func(w *world) {
+		voters := w.foundWith(3)
+		admin, trusted := voters[0], voters[1]
+		time.Sleep(10 * time.Second)
+		w.powerOff(trusted)
+		w.list(admin, w.relays[1], w.relays[0])
+		time.Sleep(time.Minute)
+		w.relays[0].kill()
+		w.powerOff(voters[2])
+		connect := w.connecting(trusted, w.relays[1])
+		trusted.adapt = func(c *node.Config) { connect(c); c.TrustDisk = true }
+		trusted.start()
+		admin.commitsWithin(time.Minute)
+	})
+}
+
 // soleStrand gives a device a second strand, in which it is the only voter and another device is a member.
 func (d *device) soleStrand(member *device) (commit func() error) {
 	s, err := d.node.Create(d.Context(), "sole", node.CreateOptions{})

@@ -152,8 +152,14 @@ func (w *world) newNode(own ...*worldRelay) *device {
 
 func (w *world) restartWith(d *device, own ...*worldRelay) {
 	d.stop()
+	d.adapt = w.connecting(d, own...)
+	d.start()
+}
+
+// connecting gives a device the real transport, and some relays of its own.
+func (w *world) connecting(d *device, own ...*worldRelay) func(*node.Config) {
 	relays, listen := addressesOf(own...), w.hosts[d].String()+":0"
-	d.adapt = func(c *node.Config) {
+	return func(c *node.Config) {
 		c.Relays, c.RelayedOnly = relays, true
 		c.Connect = func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
 			network, err := mesh.New(key, h, mesh.Options{Listen: listen, Relays: relays, RelayedOnly: true, Sockets: w.packets.Listen, Logger: c.Logger})
@@ -163,7 +169,6 @@ func (w *world) restartWith(d *device, own ...*worldRelay) {
 			return network, err
 		}
 	}
-	d.start()
 }
 
 // kill stops a device without a word to anyone.

@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"slices"
@@ -59,6 +58,10 @@ func (f *fault) useSealTwice(story func(m *machine, commit, meet func() error) e
 	others := f.votersBut(m)
 	laggards, witnesses := others[:len(others)/2], others[len(others)/2:]
 	defer f.suffer(f.name, m.node, check.DiskLost)()
+	before, err := os.ReadFile(m.process.Log)
+	if err != nil {
+		return err
+	}
 	away := []func() error{f.putAway(laggards)}
 	commit := func() error {
 		f.awaitCommit(f.admin().node)
@@ -67,7 +70,7 @@ func (f *fault) useSealTwice(story func(m *machine, commit, meet func() error) e
 	}
 	meet := func() error {
 		relays := f.lasting(devnet.Relay)
-		named, err := sealedAt(m, relays)
+		named, err := sealedAt(m, len(before), relays)
 		if err != nil {
 			return err
 		}
@@ -81,7 +84,7 @@ func (f *fault) useSealTwice(story func(m *machine, commit, meet func() error) e
 			return f.takeDown(f.ctx, r, kill, func() error { return overwrite(r) })
 		}), bringLaggards())
 	}
-	err := story(m, commit, meet)
+	err = story(m, commit, meet)
 	f.wait(longestFault, 2*longestFault)
 	for _, bringBack := range slices.Backward(away) {
 		err = errors.Join(err, bringBack())
@@ -92,15 +95,16 @@ func (f *fault) useSealTwice(story func(m *machine, commit, meet func() error) e
 
 func (f *fault) backUpRelays() error { return each(f.lasting(devnet.Relay), f.backUp) }
 
-// sealedAt returns the relays that a node's last seal names, as its log has them.
-func sealedAt(m *machine, relays []*machine) (named []*machine, _ error) {
+// sealedAt returns the relays that a node's seal names, as its log has them after an offset.
+func sealedAt(m *machine, since int, relays []*machine) (named []*machine, _ error) {
 	log, err := os.ReadFile(m.process.Log)
 	if err != nil {
 		return nil, err
 	}
-	line, _, _ := bytes.Cut(log[max(bytes.LastIndex(log, []byte("this stop has left a seal")), 0):], []byte("\n"))
+	_, rest, _ := strings.Cut(string(log[since:]), "this stop has left a seal")
+	line, _, _ := strings.Cut(rest, "\n")
 	for _, r := range relays {
-		if strings.Contains(string(line), relayaddr.HostPorts([]string{r.process.Address})[0]) {
+		if strings.Contains(line, relayaddr.HostPorts([]string{r.process.Address})[0]) {
 			named = append(named, r)
 		}
 	}

@@ -392,7 +392,9 @@ type Lineage struct {
 	// The folder has neither voted nor filed a mark since it was copied, so a copy of it is as one of its origin.
 	Unused bool `protobuf:"varint,17,opt,name=unused,proto3" json:"unused,omitempty"`
 	// The disks that the origin had itself been moved from, oldest first.
-	MovedBefore   []uint64 `protobuf:"fixed64,18,rep,packed,name=moved_before,json=movedBefore,proto3" json:"moved_before,omitempty"`
+	MovedBefore []uint64 `protobuf:"fixed64,18,rep,packed,name=moved_before,json=movedBefore,proto3" json:"moved_before,omitempty"`
+	// The keys of the latest relays at which the node may have filed a mark. Earlier releases kept no list.
+	MarkedAt      [][]byte `protobuf:"bytes,19,rep,name=marked_at,json=markedAt,proto3" json:"marked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +551,13 @@ func (x *Lineage) GetUnused() bool {
 func (x *Lineage) GetMovedBefore() []uint64 {
 	if x != nil {
 		return x.MovedBefore
+	}
+	return nil
+}
+
+func (x *Lineage) GetMarkedAt() [][]byte {
+	if x != nil {
+		return x.MarkedAt
 	}
 	return nil
 }
@@ -995,7 +1004,7 @@ const file_strandline_wire_witness_proto_rawDesc = "" +
 	"\avouched\x18\x05 \x01(\bR\avouched\"7\n" +
 	"\aDeposit\x12\x14\n" +
 	"\x05relay\x18\x01 \x01(\tR\x05relay\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x06R\x06number\"\xae\x04\n" +
+	"\x06number\x18\x02 \x01(\x06R\x06number\"\xcb\x04\n" +
 	"\aLineage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05rival\x18\x02 \x01(\x06R\x05rival\x12\x14\n" +
@@ -1017,7 +1026,8 @@ const file_strandline_wire_witness_proto_rawDesc = "" +
 	"\x04salt\x18\x0f \x01(\x06R\x04salt\x12\x16\n" +
 	"\x06folder\x18\x10 \x01(\x06R\x06folder\x12\x16\n" +
 	"\x06unused\x18\x11 \x01(\bR\x06unused\x12!\n" +
-	"\fmoved_before\x18\x12 \x03(\x06R\vmovedBefore\"\x96\x01\n" +
+	"\fmoved_before\x18\x12 \x03(\x06R\vmovedBefore\x12\x1b\n" +
+	"\tmarked_at\x18\x13 \x03(\fR\bmarkedAt\"\x96\x01\n" +
 	"\x06Ending\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\x06R\x04salt\x123\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x1d.strandline.wire.Ending.CauseR\x05cause\"C\n" +

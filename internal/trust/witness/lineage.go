@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -80,6 +81,28 @@ func (w *Witness) mayMark() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.count.Load() > w.startedFrom && (w.promised.Load() || !w.disowned && w.seemsLatest())
+}
+
+// maxMarkedAt bounds the relays at which a node remembers that it has filed.
+const maxMarkedAt = 256
+
+// listMarked notes the relays at which this run files, if it does. The caller holds w.mu.
+func (w *Witness) listMarked(addresses []string) {
+	for _, address := range addresses {
+		if key := keyOf(address); w.lineage().GetMarker() == w.run && !lists(w.lineage().GetMarkedAt(), key) {
+			w.amend(func(l *wire.Lineage) { l.MarkedAt = append(l.MarkedAt[max(len(l.GetMarkedAt())+1-maxMarkedAt, 0):], key[:]) })
+		}
+	}
+}
+
+func lists(keys [][]byte, relay ids.Device) bool {
+	return slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Equal(key, relay[:]) })
+}
+
+// needsNoMarkAt reports whether a relay with no mark is as good as one with the last. So it is for a trusted disk that had
+// never filed there, as when a strand has changed relays while the node was off. An old disk could pass that way too.
+func (m *marks) needsNoMarkAt(relay ids.Device) bool {
+	return m.needless || m.w.Trusted() && len(m.markedAt) > 0 && !lists(m.markedAt, relay)
 }
 
 // seemsLatest reports whether the relays have said enough for a node that has not voted to file a mark. That of a copy

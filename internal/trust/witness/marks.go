@@ -60,6 +60,8 @@ type marks struct {
 	firstLineage uint64
 	// needless says that none did, or that the slate has proved the disk. A relay with no mark is then as good as one with the last.
 	needless bool
+	// markedAt holds the keys of the relays at which they did.
+	markedAt [][]byte
 	// online is closed once a relay or a storage member has been heard in this run.
 	online     chan struct{}
 	goneOnline sync.Once
@@ -104,6 +106,7 @@ func newMarks(w *Witness) *marks {
 	m := &marks{w: w, online: make(chan struct{}), byStrand: map[ids.Strand][]string{}, relays: map[string]*markedRelay{}}
 	l := w.lineage()
 	m.firstLineage, m.needless = l.GetId(), l.GetPredatesMarks() && l.GetMarker() == 0
+	m.markedAt = l.GetMarkedAt()
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.publisher = task.NewWorker(m.renew)
 	m.receipts.marking, m.receipts.waiters = task.NewLongLock(), map[Waiter]struct{}{}
@@ -314,7 +317,7 @@ func (m *marks) ask(ctx context.Context, address string, relay *markedRelay) boo
 			}
 		}
 		m.advance(markShown)
-	} else if err == nil && m.needless {
+	} else if err == nil && m.needsNoMarkAt(relay.key) {
 		m.advance(markShown)
 	}
 	m.mu.Lock()

@@ -182,11 +182,13 @@ func (w *Witness) raise() error {
 		w.changed()
 	}
 	batch := w.disk.NewBatch()
-	mayMark := w.lineage().GetMarker() != w.run && (w.seemsLatest() || w.promised.Load()) && w.marks.answered() != nil
+	answered := w.marks.answered()
+	mayMark := w.lineage().GetMarker() != w.run && (w.seemsLatest() || w.promised.Load()) && answered != nil
 	w.mu.Lock()
 	if mayMark {
 		w.amend(func(l *wire.Lineage) { l.Marker, l.Unused = w.run, false })
 	}
+	w.listMarked(answered)
 	next := max(w.count.Load(), w.disownedAt.Load()) + 1
 	for d, stamp := range w.unsaved {
 		batch.Set(peerKey(d, stamp.GetDisk()), wire.Marshal(stamp))

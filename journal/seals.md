@@ -1,0 +1,61 @@
+# A clean stop leaves its proof at relays
+
+**Decision:** a voter that stops cleanly deposits a number at up to three relays, and saves that on its disk. One later start spends it, at every one of them, and votes without a roll call. A power cut still needs the other voters, or a person.
+`internal/trust/witness/seal.go` has the steps and the argument, and `internal/lab/reboots` the model.
+
+## The problem
+
+A [rebooted voter](restarts.md) waited for all the others. A model that used the fifth release on real processes found how much that stops.
+
+| | Then | With seals |
+|---|---|---|
+| In a pool of five, one host dies and another reboots cleanly | 26 of 60 strands stopped until `vouch` | None stops |
+| Three laptops take turns, two at a time | No commit in four spells | All four commit |
+| A pool of four loses power, and one host stays dead | 30 of 40 stopped, and three operators each had to act | They stop until the keeper's one `pool vouch` |
+
+## Why not power cuts too
+
+Cut A and B off from C and the relays. They go on committing. Now all lose power, A dies, and B's disk goes back to the moment of the cut. B, C and the relays hold just what a plain blackout at that moment would have left.
+So a rule that survives the blackout must refuse those commits. A voter may skip the roll call only if it had already given up committing without a witness, and for a stopped one that is free.
+
+| Option | Why it lost |
+|---|---|
+| A majority of the named relays | Two majorities may share only the liar. The model loses a commit |
+| Idle nodes seal too | The next payment would need relays, and busy hosts never idle |
+| A relay's receipt stands in for an absent voter | It alone covers power cuts. But votes, fresh reads and early verdicts all need one, and it may never go on without: the model lost a commit for each of those four. With a voter away, each commit then waits for a relay's sync. That model is in the commit "Add a model of restarts" |
+| A standing mark, for as long as all voters keep up | It waits for the slower follower, and laptops would still need seals |
+| A seal against one dead peer | It covers a later power cut, but no blackout, and readers must honour it |
+
+## What changed between the prototype and the product
+
+The prototype made the last mark the seal, and took the token off the slate for good. Each change below went into the model.
+
+| Change | Why |
+|---|---|
+| The deposit has a register of its own, which changes only by compare and swap | Marks are renewed, refiled when a relay restarts, and must not be replaced before they are judged. Each of those was a way to spoil a seal or bring one back, and spending had to wait for the judging. The model had always had a separate register |
+| The relay's answer has a new shape | An earlier relay answers any unknown request with the byte that means "none refused". It would have passed for one that had synced |
+| The deposit comes first, and the seal is saved after the network has closed | "The node says nothing more" then holds by construction. A deposit that no disk knows is harmless |
+| The incarnation spends it, and not the run | A kill between the spending and the last of a host's thousands of seats would have left the rest in doubt |
+| The stop begins the next incarnation, and the slate goes on proving that | See the only voter, below. The token must be off the slate while the seal is saved: otherwise a kill just then lets the disk from before resume, and the sealed one too. The model finds that in 1.5 million states |
+
+**An only voter must not use a seal.** Neither the prototype nor the model had one. Its roll call needs only its own strand's relays, and nobody else saves its claim. So it can commit while the named relays are down, go back to the seal, spend that, and skip the relay that has the later mark. This was found by reading.
+Leaving such a seat in doubt would have made every clean restart wait for all its relays. So it stays out of the seal, and the slate proves it as before (`TestASealLeavesAnOnlyVotersSeatToItsOwnProofs`). On a node that also has other seats, its history's positions now leap at a clean restart, as they did at a reboot.
+
+**A wrong idea: keep the incarnation, and mark the seats.** A start that the slate proved could then have taken its old claim for a fresh one (`hasWonClaim`), and voted with the seal unspent. It was never built.
+
+**Another: deposit at the start,** so that a stop needs no network. It is as safe. But it names relays that were up long ago, and makes a plain restart on a network with dead relays wait.
+
+**An idle laggard never caught up,** as in the prototype, which probed again after a second. The cause is that the voters' answers come while the seat is still empty, and the next probe is dropped as too soon. A seat that starts now acts on the answers that it has had.
+
+## The operator's word
+
+`vouch` and `--trust-disk` let a seat speak with the seal unspent, and the model then loses a commit to a rollback. It loses none if the disk goes back only once the run has spent it. So unspent deposits are kept across starts and later seals, each run tries them, and `doctor` and an alert warn meanwhile.
+
+A keeper can't see the machines. So a host takes `pool vouch` only if a relay has shown its mark and its disk id is unchanged. It goes by its own copy of the pool's roster, so a keeper whose removal it has not heard of is obeyed.
+
+## What it costs
+
+Commits pay nothing. A stop takes two round trips and a sync at each relay, beside its last mark, and 2 s if none answers. A start takes one.
+One wait is new: a clean restart with no reboot, while a voter is away, now needs the named relays (`TestTheMachinesMemoryDoesNotProveASealedDisk`). The slate and the seal can't both prove one seat.
+
+A host names only its own relays, since a guest could list one that lies or falls silent. A laptop names those of any strand that it stores, so one strand's relay can be trusted with another's seat, if no other answers.
