@@ -658,3 +658,4 @@ That reader also judged the forms that earlier second readers had written in pla
 | The simulator's nodes have two relays, where they had one, and it draws three more changes: `outlastReboots`, and `useSealTwice` twice. `strandlab faults` draws `clean-reboots`, `sealed-rollback` and `sealed-clone`. So each seed now tells another story. No fault or check is gone | Not yet read |
 | The known issue `core/five-voters-wait-after-two-reboots` kills its two hosts, where it stopped them cleanly. That no longer waits, as `TestABareMajorityGoesOnThroughCleanReboots` demands | Not yet read |
 | The known issue `core/trusted-disk-waits-after-relay-move` passes, and is deleted. `TestATrustedDiskVotesThoughItWasOffWhileTheRelayChanged` tells its story, and demands the commit | Not yet read |
+| `TestAStoringPhoneVouchesForItsDiskOnlyIfItsAppSaysSo` closed the phone cleanly, which now seals. Its two stories close it while the relay is down, and demand what they did. A third demands that a sealed phone votes | Not yet read |

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,12 +39,13 @@ func (p pair) addHost(t *testing.T) *strandline.Node {
 }
 
 func TestAStoringPhoneVouchesForItsDiskOnlyIfItsAppSaysSo(t *testing.T) {
-	for _, trusted := range []bool{false, true} {
-		t.Run(fmt.Sprint("trusted: ", trusted), func(t *testing.T) {
+	for _, proof := range []string{"none", "trust", "a seal"} {
+		t.Run(proof, func(t *testing.T) {
 			t.Setenv("RUNTIME_DIRECTORY", filepath.Join(t.TempDir(), "none")) // a phone has no memory that outlasts an app
-			relay := must(strandline.StartRelay(strandline.RelayConfig{Dir: t.TempDir(), Listen: "127.0.0.1:0"}))
+			relayDir := t.TempDir()
+			relay := must(strandline.StartRelay(strandline.RelayConfig{Dir: relayDir, Listen: "127.0.0.1:0"}))
 			t.Cleanup(func() { _ = relay.Close() })
-			config := &mobile.Config{Dir: t.TempDir(), Relays: relay.Address(), RelayedOnly: true, TrustDisk: trusted}
+			config := &mobile.Config{Dir: t.TempDir(), Relays: relay.Address(), RelayedOnly: true, TrustDisk: proof == "trust"}
 			phone := must(mobile.Open(config))
 			t.Cleanup(func() { _ = phone.Close() })
 			p := pair{server: must(phone.Create("jar", nil))}
@@ -54,10 +56,19 @@ func TestAStoringPhoneVouchesForItsDiskOnlyIfItsAppSaysSo(t *testing.T) {
 			away := p.addHost(t)
 			awaitVoters(t, p.server, 3)
 			check(write())
-			check(errors.Join(away.Close(), phone.Close()))
+			check(away.Close())
+			if proof == "a seal" {
+				phone.Suspend() // an app is closed from the background
+				check(phone.Close())
+			} else {
+				time.Sleep(2 * time.Second) // for its mark, since it will leave no last one
+				listen, _, _ := strings.Cut(relay.Address(), "/")
+				check(errors.Join(relay.Close(), phone.Close()))
+				relay = must(strandline.StartRelay(strandline.RelayConfig{Dir: relayDir, Listen: listen}))
+			}
 
 			phone = must(mobile.Open(config))
-			if !trusted {
+			if proof == "none" {
 				wantCode(t, write(), "no_quorum")
 				must(phone.Call("POST", "/v1/vouch", ""))
 			}

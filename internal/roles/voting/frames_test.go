@@ -81,7 +81,7 @@ func TestEachStrandsMessagesArriveOnceAndInOrder(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer w.Close()
+		defer w.Close(nil)
 		lane := &unfairLane{turns: loop.New()}
 		defer lane.turns.Close()
 		frames, random := NewFrames(lane, w), rand.New(rand.NewPCG(1, 2))
