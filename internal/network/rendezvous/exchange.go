@@ -138,7 +138,9 @@ func getAnswer(ctx context.Context, ask Ask, tags []Tag) ([]byte, error) {
 }
 
 // IsPut reports whether a request would change what a relay holds.
-func IsPut(request []byte) bool { return len(request) > 0 && (request[0] == opPut || request[0] == opSwap) }
+func IsPut(request []byte) bool {
+	return len(request) > 0 && (request[0] == opPut || request[0] == opSwap)
+}
 
 // IsReceipt reports whether a reply says that a guarded record has been taken, or what a register holds. A commit may
 // rest on that, so the record must be on the disk before the reply leaves.

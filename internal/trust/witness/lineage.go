@@ -90,7 +90,9 @@ const maxMarkedAt = 256
 func (w *Witness) listMarked(addresses []string) {
 	for _, address := range addresses {
 		if key := keyOf(address); w.lineage().GetMarker() == w.run && !lists(w.lineage().GetMarkedAt(), key) {
-			w.amend(func(l *wire.Lineage) { l.MarkedAt = append(l.MarkedAt[max(len(l.GetMarkedAt())+1-maxMarkedAt, 0):], key[:]) })
+			w.amend(func(l *wire.Lineage) {
+				l.MarkedAt = append(l.MarkedAt[max(len(l.GetMarkedAt())+1-maxMarkedAt, 0):], key[:])
+			})
 		}
 	}
 }
