@@ -61,7 +61,7 @@ func (n *Node) serveWaits(ctx context.Context, asked *strand.Strand, from ids.De
 		return nil, err
 	}
 	waiting := func() []*strand.Strand {
-		return n.waitingStrands(func(s *slot) bool { return s.id == own.ID() || s.asGuest().Pool == own.ID() })
+		return n.waitingStrands(func(s *slot) bool { return s.id == own.ID() || s.facts().AsGuest().Pool == own.ID() })
 	}
 	waits := &wire.Waits{Run: n.device.Witness.Run()}
 	if run != 0 {
@@ -104,7 +104,7 @@ func vouchFromAfar(ctx context.Context, strands []*strand.Strand, result *wire.W
 // waitingStrands returns those of some strands in which the node can't vote for want of proof of its disk. No dormant one is.
 func (n *Node) waitingStrands(among func(*slot) bool) (waiting []*strand.Strand) {
 	for _, slot := range n.openSlots() {
-		if s := slot.strand.Load(); s != nil && among(slot) {
+		if s := slot.live(); s != nil && among(slot) {
 			if _, _, waits := s.OwnWait(); waits {
 				waiting = append(waiting, s)
 			}
