@@ -20,6 +20,7 @@ func (m *Mesh) StandAside(strand ids.Strand) {
 	if m.asideFor = strand; !m.standsAside(now) {
 		return
 	}
+	m.dropSleepers()
 	for _, p := range m.peers.byID {
 		p.dropQueue()
 		for _, c := range slices.Clone(p.circuits) {

@@ -17,6 +17,8 @@ type facts struct {
 	loss, packets    atomic.Uint64
 	measured, heard  moment
 	turnedAway       moment
+	// dropped is when its messages were last given up.
+	dropped          moment
 	level            atomic.Uint32
 	total, totalLost atomic.Uint32
 	direct           atomic.Bool
@@ -50,7 +52,7 @@ func (m *Mesh) factsOf(device ids.Device) *facts {
 	if p := m.published(device); p != nil {
 		return &p.facts
 	}
-	return &noFacts
+	return m.factsOfSleeper(device)
 }
 
 // publish follows a packet from the peer. The estimate of a former route stands until the present one has been timed.

@@ -134,7 +134,7 @@ func (m *Mesh) turnAway(now time.Time, c incomingCall) {
 // greeting picks an index for a new session.
 func (m *Mesh) greeting(peer ids.Device, now time.Time) session.Greeting {
 	index := uint32(ids.Nonce() >> 1)
-	for m.peers.byIndex[index] != nil || m.visits.byIndex[index] != nil {
+	for m.circuitAt(index) != nil || m.visits.byIndex[index] != nil {
 		index++
 	}
 	m.calls.stamp = max(m.calls.stamp+1, uint64(now.UnixNano()))
@@ -221,7 +221,7 @@ func (m *Mesh) called(now time.Time, from route, caller ids.Device, index uint32
 	// stamps are the measure, so a clock that is behind costs it one round trip, once.
 	h := &m.calls
 	newest := h.beforeRun
-	if p := m.peers.byID[caller]; p != nil {
+	if p := m.find(caller); p != nil {
 		if p.answerAgain(now, from, packet) {
 			return
 		}
@@ -243,7 +243,7 @@ func (m *Mesh) called(now time.Time, from route, caller ids.Device, index uint32
 	call.answer = func() func(time.Time) {
 		outcome, err := session.Answer(m.key, caller, packet, greeting, newest, grant...)
 		return func(now time.Time) {
-			if delete(h.answering, caller); err == nil && m.peers.byIndex[greeting.Index] == nil {
+			if delete(h.answering, caller); err == nil && m.circuitAt(greeting.Index) == nil {
 				m.peer(caller, now).accept(now, from, greeting.Index, outcome)
 			}
 		}

@@ -94,6 +94,7 @@ type Mesh struct {
 	hub       bool
 	metered   bool
 	peers     peerTable
+	sleepers  sleepers
 	budget    session.Budget
 	schedule  schedule
 	calls     handshakes
@@ -135,6 +136,7 @@ func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
 		publisher: rendezvous.NewPublisher(key, func(a relayaddr.Address) ids.Device { return a.Key }),
 		directory: newDirectory(ids.DeviceOf(key), o.Relays),
 		peers:     newPeerTable(),
+		sleepers:  sleepers{byID: map[ids.Device]sleeper{}, byIndex: map[uint32]ids.Device{}},
 		calls:     newHandshakes(),
 		records:   newRecords(),
 		secrets:   loadSecrets(h, ids.DeviceOf(key), o.Level),
@@ -171,7 +173,7 @@ func aboutPeer[T any](m *Mesh, device ids.Device, fact func(*peer) T) (value T) 
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.collect()
-	if p := m.peers.byID[device]; p != nil {
+	if p := m.find(device); p != nil {
 		return fact(p)
 	}
 	return value
@@ -189,12 +191,13 @@ func (m *Mesh) Path(device ids.Device) link.Path {
 	if m.awake == nil {
 		return link.Path{Kind: link.NoPath, Problem: errSuspended.Error()}
 	}
+	path := link.Path{Kind: link.NoPath}
 	if p := m.peers.byID[device]; p != nil {
-		path := p.path(time.Now())
-		path.Level, path.DroppedAt = m.Level(device), p.droppedAt
-		return path
+		path = p.path(time.Now())
 	}
-	return link.Path{Kind: link.NoPath}
+	facts := m.factsOf(device)
+	path.Level, path.DroppedAt = level.Level(facts.level.Load()), facts.dropped.get(m.began)
+	return path
 }
 
 // SetCircle implements [link.Network]. Malformed relay addresses are ignored.

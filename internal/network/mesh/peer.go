@@ -67,8 +67,6 @@ type peer struct {
 
 	heardAt, usedAt time.Time
 	renewAfter      time.Time
-	// droppedAt is when its messages were last given up.
-	droppedAt time.Time
 	// bulkBytes counts those of the Bulk channel's packets that have come.
 	bulkBytes int64
 	// punches counts those that have failed in a row.
@@ -206,7 +204,8 @@ func (p *peer) add(c *circuit, now time.Time) {
 // giveUp drops every message for the peer. The session stays, so that the peer can use it when it comes back.
 func (p *peer) giveUp(now time.Time) {
 	p.mesh.counts.dropped += int64(p.queue.Len(now))
-	p.droppedAt, p.wanted = now, false
+	p.facts.dropped.set(p.mesh.began, now)
+	p.wanted = false
 	p.dropQueue()
 	if c := p.current; c != nil {
 		// If its call was a replay, the peer can neither read this session nor say so, and only a new call will do.

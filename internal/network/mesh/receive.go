@@ -38,7 +38,7 @@ func (m *Mesh) receive(packets []datagram.Packet) {
 		case prefix.Version == hop.Version && p.Peer.Stream == nil:
 			// Nothing but a session's data is taken directly, so a stranger who finds the port gets no answer.
 			if kind, index, ok := session.Classify(p.Data[2:]); ok && kind == session.KindData {
-				if c := m.peers.byIndex[index]; c != nil && c.mayGoDirect() {
+				if c := m.circuitAt(index); c != nil && c.mayGoDirect() {
 					c.receive(now, route{direct: p.Peer.Addr, local: p.Peer.Local}, p.Data[2:])
 				}
 			}
@@ -92,7 +92,7 @@ func (m *Mesh) receiveFrame(now time.Time, at *relayconn.Conn, f hop.Frame) {
 // receivePacket takes a session's packet that has come through a relay or a forwarder.
 func (m *Mesh) receivePacket(now time.Time, from route, f hop.Frame) {
 	kind, index, ok := session.Classify(f.Body)
-	c, named := m.peers.byIndex[index], f.Type == hop.TypeCalled
+	c, named := m.circuitAt(index), f.Type == hop.TypeCalled
 	if c == nil && kind == session.KindData {
 		c = m.resumed(now, index)
 	}

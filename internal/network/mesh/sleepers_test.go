@@ -31,30 +31,94 @@ func TestVotersStopSeekingAFellowThatHasGoneToSleep(t *testing.T) {
 	})
 }
 
+// withSleepers returns a host whose phones have all called it, and then slept for long enough to be folded.
+func withSleepers(t *testing.T, names ...string) (host *device, phones []*device) {
+	r := startRegion(t, 1, 0)
+	host = r.start("host", xHost, hubDelay).join(r.relays, true, names...).awaitHomes(t, 1)
+	for i, name := range names {
+		phones = append(phones, r.start(name, phoneHost(i), phoneDelay).join(r.relays, false, "host"))
+		phones[i].reach(t, host.id, time.Second)
+		phones[i].Suspend()
+	}
+	time.Sleep(2 * timing.RouteIdle)
+	return host, phones
+}
+
+// foldInto returns how many peers are left, and how many are folded.
+func (d *device) foldInto(room int) (awake, asleep int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.foldSleepers(time.Now(), room)
+	return len(d.peers.byID), len(d.sleepers.byID)
+}
+
 func TestAHostForgetsTheSleepersThatItHasNoRoomFor(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		r := startRegion(t, 1, 0)
-		names := []string{"first", "second", "third"}
-		host := r.start("host", xHost, hubDelay).join(r.relays, true, names...).awaitHomes(t, 1)
-		var phones []*device
-		for i, name := range names {
-			phones = append(phones, r.start(name, phoneHost(i), phoneDelay).join(r.relays, false, "host"))
-			phones[i].reach(t, host.id, time.Second)
-			phones[i].Suspend()
-			time.Sleep(timing.RouteIdle)
+		host, phones := withSleepers(t, "first", "second", "third")
+		if awake, asleep := host.foldInto(2); awake != 0 || asleep != 2 {
+			t.Errorf("it kept %d peers and %d sleepers", awake, asleep)
 		}
-		kept := locked(host, func() (kept []bool) {
-			host.forgetSleepers(time.Now(), 2)
-			for _, phone := range phones {
-				kept = append(kept, host.peers.byID[phone.id] != nil)
-			}
-			return kept
-		})
-		if fmt.Sprint(kept) != "[false true true]" {
-			t.Error("it kept", kept)
+		for _, phone := range phones {
+			phone.Resume()
+			phone.reach(t, host.id, time.Second)
+		}
+	})
+}
+
+func TestAFoldedSleeperKeepsItsSessionAndItsFacts(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		host, phones := withSleepers(t, "caller", "called")
+		caller, called := phones[0], phones[1]
+		facts := func() string {
+			return fmt.Sprint(host.Heard(caller.id), host.Level(caller.id), host.Delay(caller.id), host.Path(caller.id).Level)
+		}
+		before, handshakes := facts(), host.counted().handshakes
+		if awake, asleep := host.foldInto(2); awake != 0 || asleep != 2 || facts() != before {
+			t.Errorf("it kept %d peers and %d sleepers, and knows %s in place of %s", awake, asleep, facts(), before)
+		}
+		caller.Resume()
+		called.Resume()
+		called.awaitHomes(t, 1)
+		caller.ask(t, host) // which can't be repeated under another session
+		host.ask(t, called)
+		if more := host.counted().handshakes - handshakes; more != 0 {
+			t.Errorf("they took %d handshakes", more)
+		}
+	})
+}
+
+func TestASleepersKeysAreErasedInTimeOrOnceItHasLeft(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		host, phones := withSleepers(t, "stays", "leaves")
+		host.foldInto(2)
+		kept := func() string {
+			return locked(host, func() string { return fmt.Sprint(len(host.sleepers.byID), len(host.sleepers.byIndex)) })
+		}
+		host.join([]string{host.Relays(testStrand)[0].Working}, true, "stays")
+		if time.Sleep(timing.BriefIdle); kept() != "1 1" {
+			t.Error("after a removal, it has sleepers and keys:", kept())
+		}
+		if time.Sleep(timing.SessionIdle); kept() != "1 0" || host.Level(phones[0].id) == 0 {
+			t.Error("after two hours, it has sleepers and keys:", kept())
 		}
 		phones[0].Resume()
 		phones[0].reach(t, host.id, time.Second)
+	})
+}
+
+func TestAHostWithManyPeersFoldsItsSleepersByItself(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		host, _ := withSleepers(t, "phone")
+		locked(host, func() bool {
+			for i := range peersAtOnce {
+				host.peer(ids.Device{1, byte(i)}, time.Now())
+			}
+			return true
+		})
+		time.Sleep(timing.RouteIdle)
+		if locked(host, func() bool { return host.peers.byID[idOf("phone")] != nil }) {
+			t.Error("the phone is still a peer")
+		}
 	})
 }
 

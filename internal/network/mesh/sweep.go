@@ -10,46 +10,55 @@ import (
 	"github.com/strandline/strandline/internal/basics/timing"
 )
 
-const (
-	// peersAtOnce take well under a millisecond to visit. A host has a hundred thousand.
-	peersAtOnce = 256
-	// A peer with one session takes about peerBytes. Those that have gone to sleep get a part of the memory.
-	peerBytes, sleepersPart = 8 << 10, 8
-)
+// peersAtOnce take well under a millisecond to visit.
+const peersAtOnce = 256
 
 // eachPeer lets go of the lock now and then, so it may miss a peer that is added meanwhile.
 func (m *Mesh) eachPeer(visit func(*peer)) {
 	visited := 0
 	for _, p := range m.peers.byID {
 		visit(p)
-		if visited++; visited%peersAtOnce == 0 {
-			m.mu.Unlock()
-			runtime.Gosched()
-			m.mu.Lock()
-		}
+		visited++
+		m.giveWay(visited)
 	}
 }
 
-// sweep forgets unused sessions and their keys. It needs no timer of its own, since keepalives wake the device.
+func (m *Mesh) giveWay(visited int) {
+	if visited%peersAtOnce == 0 {
+		m.mu.Unlock()
+		runtime.Gosched()
+		m.mu.Lock()
+	}
+}
+
+// sweep forgets unused sessions and their keys, and folds a crowd's sleepers. It needs no timer of its own, since keepalives
+// wake the device. Long walks are made in the background, or no packet would leave meanwhile.
 func (m *Mesh) sweep(now time.Time) {
-	if now.Before(m.peers.sweepAt) {
+	t := &m.peers
+	if len(t.byID) >= peersAtOnce && !now.Before(t.foldAt) {
+		t.foldAt = now.Add(timing.RouteIdle / 2)
+		m.background(func(context.Context) func(time.Time) {
+			room := memory.Limit() / sleepersPart / sleeperBytes
+			return func(now time.Time) { m.foldSleepers(now, int(room)) }
+		})
+	}
+	if now.Before(t.sweepAt) {
 		return
 	}
-	m.peers.sweepAt, m.records.changed = now.Add(timing.BriefIdle/2), true
+	t.sweepAt, m.records.changed = now.Add(timing.BriefIdle/2), true
 	if m.secrets.Keys.Expire(now) {
 		m.saveSecrets()
 	}
-	if len(m.peers.byID) < peersAtOnce {
+	if len(t.byID)+len(m.sleepers.byID) < peersAtOnce {
 		m.sweepPeers(now)
-		return
+	} else {
+		m.background(func(context.Context) func(time.Time) { return m.sweepPeers })
 	}
-	m.background(func(context.Context) func(time.Time) { // or no packet would leave meanwhile
-		room := memory.Limit() / sleepersPart / peerBytes
-		return func(now time.Time) {
-			m.forgetSleepers(now, room)
-			m.sweepPeers(now)
-		}
-	})
+}
+
+func (m *Mesh) foldSleepers(now time.Time, room int) {
+	m.sleepers.room = room
+	m.eachPeer(func(p *peer) { m.fold(p, now) })
 }
 
 func (m *Mesh) sweepPeers(now time.Time) {
@@ -68,37 +77,10 @@ func (m *Mesh) sweepPeers(now time.Time) {
 			m.forget(p)
 		}
 	})
-	t.members, m.counts.paths = members, paths
+	m.expireSleepers(now)
+	t.members, m.counts.paths = members+len(m.sleepers.byIndex), paths
 	t.strangers = slices.DeleteFunc(t.strangers, func(p *peer) bool { return t.byID[p.id] != p || p.known() })
 	if m.hub != m.deservesHub() {
 		m.rehome()
 	}
-}
-
-// forgetSleepers keeps those that were used last. To one of the others it is as if this device had restarted,
-// which costs it a round trip when it wakes.
-func (m *Mesh) forgetSleepers(now time.Time, room int64) {
-	if int64(len(m.peers.byID)) <= room {
-		return
-	}
-	unused := func(p *peer) time.Duration {
-		if !p.isSleeper() || p.is().voter {
-			return 0
-		}
-		return now.Sub(p.usedAt)
-	}
-	var spans []time.Duration
-	m.eachPeer(func(p *peer) { spans = append(spans, unused(p)) })
-	if int64(len(spans)) <= room {
-		return
-	}
-	m.mu.Unlock()
-	slices.Sort(spans)
-	m.mu.Lock()
-	longest := max(spans[room], timing.RouteIdle)
-	m.eachPeer(func(p *peer) {
-		if unused(p) >= longest {
-			m.forget(p)
-		}
-	})
 }

@@ -33,8 +33,8 @@ type peerTable struct {
 	// held is the sum of what each holds.
 	held int
 	// members counts the peers in circles that have sessions, as of the last sweep and since.
-	members int
-	sweepAt time.Time
+	members         int
+	sweepAt, foldAt time.Time
 }
 
 func newPeerTable() peerTable {
@@ -51,7 +51,7 @@ func (m *Mesh) peer(device ids.Device, now time.Time) *peer {
 		p = &peer{mesh: m, id: device, usedAt: now}
 		p.queue.Budget = &m.budget
 		m.peers.byID[device] = p
-		m.facts.Store(device, p)
+		m.unfold(p)
 	}
 	return p
 }

@@ -2,8 +2,6 @@ package session
 
 import (
 	"bytes"
-	"crypto/aes"
-	"crypto/cipher"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -134,8 +132,7 @@ type Handshake struct {
 	// Grant is what the callee has added for later visits, if anything.
 	Grant []byte
 
-	seal, open     cipher.AEAD
-	salt           int
+	keys
 	answer, frames []byte
 	callStart      callStart
 }
@@ -144,16 +141,11 @@ type Handshake struct {
 type callStart [callHeader + 16]byte
 
 func (h *Handshake) setKeys(own level.Level, seal, open [32]byte) {
+	k := secrets{seal: seal, open: open}
 	if min(own, h.Peer.Level) >= level.Ledger {
-		h.salt = saltSize
+		k.salt = saltSize
 	}
-	// Packets arrive out of order, so they carry their nonces, and the library's own counter is of no use.
-	aead := func(key [32]byte) cipher.AEAD {
-		block, _ := aes.NewCipher(key[:]) // only a wrong length fails
-		gcm, _ := cipher.NewGCMWithTagSize(block, tagSize-h.salt)
-		return gcm
-	}
-	h.seal, h.open = aead(seal), aead(open)
+	h.keys = k.expand()
 }
 
 func prologue(header []byte, caller, callee ids.Device) []byte {
@@ -269,7 +261,7 @@ func (s *Session) CallPacket() []byte {
 
 // Connect gives a caller's session its keys.
 func (s *Session) Connect(now time.Time, h *Handshake) {
-	s.Peer, s.seal, s.open, s.salt = h.Peer, h.seal, h.open, h.salt
+	s.Peer, s.keys = h.Peer, h.keys
 	out := s.senders[Urgent]
 	for _, p := range out.flying {
 		if !s.flight.repeated {
@@ -291,7 +283,7 @@ func (s *Session) Connect(now time.Time, h *Handshake) {
 
 // Accept gives a callee's session its keys, and delivers the Early messages of a fresh call.
 func (s *Session) Accept(h *Handshake, a *Arrival) {
-	s.Peer, s.seal, s.open, s.salt = h.Peer, h.seal, h.open, h.salt
+	s.Peer, s.keys = h.Peer, h.keys
 	s.flight = flight{packet: h.answer, due: true, call: h.callStart}
 	s.receivers[Urgent].add(0)
 	a.reset()

@@ -41,7 +41,7 @@ func (s *Session) Open(now time.Time, packet []byte, a *Arrival) bool {
 	if !s.Established() || number >= maxPackets || r.has(number) || len(packet) < leastSize[KindData] {
 		return false
 	}
-	end := len(packet) - s.salt
+	end := len(packet) - int(s.secrets.salt)
 	plain, err := s.open.Open(packet[headerSize:headerSize], s.nonceOf(packet, packet[end:]), packet[headerSize:end], packet[:headerSize])
 	if err != nil {
 		return false

@@ -7,7 +7,7 @@ import "time"
 func Resume(own, peer Greeting, seal, open [32]byte, delay time.Duration, ahead []byte) *Session {
 	s, h := New(own.Index, delay), Handshake{Peer: peer}
 	h.setKeys(own.Level, seal, open)
-	s.Peer, s.seal, s.open, s.salt = peer, h.seal, h.open, h.salt
+	s.Peer, s.keys = peer, h.keys
 	s.flight = flight{packet: ahead, due: ahead != nil}
 	return s
 }

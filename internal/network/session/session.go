@@ -8,7 +8,6 @@
 package session
 
 import (
-	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
@@ -83,11 +82,9 @@ type Session struct {
 	// Quorum says that both ends are storage. The owner keeps it current.
 	Quorum bool
 
-	seal, open cipher.AEAD
-	nonce      [12]byte
-	drawn      [saltSize]byte
-	// salt is saltSize, or 0 with a device of an earlier level.
-	salt   int
+	keys
+	nonce  [12]byte
+	drawn  [saltSize]byte
 	sealed int
 	flight flight
 
@@ -311,7 +308,7 @@ func (s *Session) nonceOf(packet, salt []byte) []byte {
 // and one repeated nonce gives away GCM's key for tags. Its random numbers may be the same for a while too, unless the
 // hypervisor has told the kernel, so the time is mixed in. See journal/resumed-nonces.md.
 func (s *Session) sealPacket(now time.Time, packet []byte) []byte {
-	salt := s.drawn[:s.salt]
+	salt := s.drawn[:s.secrets.salt]
 	rand.Read(salt)
 	binary.LittleEndian.PutUint32(s.drawn[:], binary.LittleEndian.Uint32(s.drawn[:])^uint32(now.UnixNano()))
 	s.sealed++
