@@ -65,8 +65,8 @@ func (g *Group) contested(now time.Time) *contest {
 }
 
 // tookEntries follows each append. A small gain is taken only now, when the payment is on its way and needn't wait for the election.
-func (g *Group) tookEntries(now time.Time) {
-	g.panel.Worked(now, g.device(g.leader))
+func (g *Group) tookEntries(now time.Time, bytes int) {
+	g.panel.Worked(now, g.device(g.leader), bytes)
 	g.challenge(now, 0)
 }
 

@@ -47,8 +47,8 @@ func (g *Group) waiting() bool {
 func (g *Group) heatNow() float64 { return g.heat * math.Exp(-g.now.Sub(g.heated).Seconds()) }
 
 // heardLeader follows a message from the present leader.
-func (g *Group) heardLeader(m rpc, hasEntries bool) {
-	now := g.now
+func (g *Group) heardLeader(m rpc, entries []*raftpb.Entry) {
+	now, hasEntries := g.now, len(entries) > 0
 	if !hasEntries && m.kind == raftpb.MsgApp && g.commit == g.last {
 		g.Liveness.answered(g.device(m.from), g.heated) // the news of the commit answers the acknowledgement
 	}
@@ -57,7 +57,7 @@ func (g *Group) heardLeader(m rpc, hasEntries bool) {
 	if hasEntries {
 		g.heat, g.heated, g.active = g.heatNow()+1, now, now
 		g.watching = g.heat >= busyHeat
-		g.tookEntries(now)
+		g.tookEntries(now, dataBytes(entries))
 	} else if m.kind == raftpb.MsgHeartbeat && g.commit == g.last {
 		g.watching = false // the leader lives, and has nothing to send
 	}

@@ -254,7 +254,7 @@ func (g *Group) Propose(t Tenure, data []byte) (index uint64, err error) {
 func (g *Group) propose(data []byte) {
 	g.extend(raftpb.EntryNormal, data)
 	g.proposed = g.active
-	g.panel.Worked(g.active, g.device(g.Seat))
+	g.panel.Worked(g.active, g.device(g.Seat), len(data))
 }
 
 // proposeHeld runs before a tenure begins, and after each entry has been applied. The log must not grow during a handover.

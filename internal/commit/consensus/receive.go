@@ -78,7 +78,7 @@ func (g *Group) step(from ids.Device, m rpc, entries []*raftpb.Entry) {
 			g.restIfDone()
 		}
 	case m.from == g.leader && m.term == g.term:
-		g.heardLeader(m, len(entries) > 0)
+		g.heardLeader(m, entries)
 		g.standIfBacked(g.word)
 	case g.leader == none && g.now.Sub(g.wanted) < timing.Pursuit:
 		g.lookIn(beat)

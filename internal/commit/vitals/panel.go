@@ -58,7 +58,8 @@ type voter struct {
 	device ids.Device
 	fellow *fellow // nil for this node
 	// led is when it was last known to lead a strand that had work.
-	led time.Time
+	led      time.Time
+	delivery delivery
 	// gain is the last answer of Gain for it, given at judged.
 	gain   time.Duration
 	judged time.Time
@@ -148,10 +149,11 @@ func (p *Panel) placeOf(d ids.Device) int {
 	return -1
 }
 
-// Worked notes that a leader has added an entry to some strand's log.
-func (p *Panel) Worked(now time.Time, leader ids.Device) {
+// Worked notes that a leader has added an entry of some size to a strand's log.
+func (p *Panel) Worked(now time.Time, leader ids.Device, bytes int) {
 	p.about(leader, func(place int) {
 		p.voters[place].led = now
+		p.voters[place].delivery.add(now, bytes)
 		p.load.add(now)
 		p.entries++
 		if p.entries >= entriesPerRound {
@@ -255,6 +257,9 @@ func (p *Panel) addRound(now time.Time, own *wire.Vitals, pingOnce func(*fellow)
 		if v.fellow != nil {
 			r.pings[i] = pingOnce(v.fellow)
 		}
+		if v.delivery.hasHalved(now) && !p.load.followsFarRelays(now) {
+			r.halved |= 1 << i
+		}
 	}
 	p.rounds = withLatest(p.rounds, r)
 }
@@ -268,7 +273,7 @@ func (p *Panel) waits(now time.Time, leader, rival, span int) (leaders, rivals [
 			break
 		}
 		l, v, known := r.waits(now, leader, rival)
-		if r.surged && !r.hasFarSlowerCore(leader, rival) {
+		if r.surged && !r.hasFarSlowerCore(leader, rival) && !r.hasFailedLink(now, leader) {
 			l = min(l, v+r.apartFromLoad(now, leader))
 		} else if lossy {
 			l += l + timing.AckDelay // its slowest payments wait for a resend, though few pings do

@@ -35,6 +35,8 @@ type round struct {
 	doubt time.Duration
 	// surged says that a surge of work accounted for a slow leader.
 	surged bool
+	// halved has a bit for each voter whose entries had just fallen off.
+	halved uint64
 }
 
 // outcome returns how long a ping has taken so far, and the latest figures of its node. A ping that a later one has

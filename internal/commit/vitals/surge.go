@@ -30,11 +30,15 @@ type load struct {
 	began, seen time.Time
 	// relay is this node's latest round trip to a relay.
 	relay time.Duration
+	// farAt is when a spell of very long ones last began or ended.
+	farAt time.Time
 }
 
 func (l *load) rateAt(now time.Time) float64 {
-	return l.rate * math.Exp(-max(now.Sub(l.worked), 0).Seconds()/loadSpan.Seconds())
+	return l.rate * faded(now.Sub(l.worked), loadSpan)
 }
+
+func faded(age, span time.Duration) float64 { return math.Exp(-max(age, 0).Seconds() / span.Seconds()) }
 
 // add notes an entry.
 func (l *load) add(now time.Time) {
@@ -68,9 +72,12 @@ func (l *load) noteRelay(now time.Time, trip time.Duration) {
 	}
 	if shorter, longer := min(trip, l.relay), max(trip, l.relay); shorter > 0 && longer > max(Severe, 2*shorter) {
 		l.excuse(now)
+		l.farAt = now
 	}
 	l.relay = trip
 }
+
+func (l *load) followsFarRelays(now time.Time) bool { return now.Sub(l.farAt) < aftermath }
 
 func (l *load) excuse(now time.Time) {
 	if now.Sub(l.seen) > longestSurge {
@@ -82,4 +89,36 @@ func (l *load) excuse(now time.Time) {
 // excuses reports whether a surge accounts for a slow leader.
 func (l *load) excuses(now time.Time) bool {
 	return now.Sub(l.seen) < aftermath && now.Sub(l.began) < longestSurge
+}
+
+// A ping can't tell a link that has failed from one that a surge has filled, but the entries can. A full link delivers
+// as many bytes as it ever did, for as long as its queue lasts.
+
+// delivery follows the bytes of one leader's entries.
+type delivery struct {
+	// bytes are those of about the last loadSpan, and most is the highest that has lately been. Both are as of at.
+	bytes, most float64
+	at          time.Time
+}
+
+func (d *delivery) as(now time.Time) delivery {
+	age := now.Sub(d.at)
+	return delivery{d.bytes * faded(age, loadSpan), d.most * faded(age, longestSurge), now}
+}
+
+func (d *delivery) add(now time.Time, bytes int) {
+	*d = d.as(now)
+	d.bytes += float64(bytes)
+	d.most = max(d.most, d.bytes)
+}
+
+func (d *delivery) hasHalved(now time.Time) bool {
+	present := d.as(now)
+	return present.bytes < present.most/2
+}
+
+// hasFailedLink reports whether a leader that has time to spare delivers far less than it did, and is long in being heard.
+func (r *round) hasFailedLink(now time.Time, leader int) bool {
+	trip, v, known := r.leadersReach(now, leader)
+	return r.halved&(1<<leader) != 0 && known && trip > Severe && duration(max(v.GetLateUs(), v.GetWorkUs())) < leastGain
 }

@@ -46,6 +46,27 @@ func TestASurgeExcusesNoProcessorThatHasFailed(t *testing.T) {
 	}
 }
 
+func TestASurgeExcusesALinkThatIsFullButNotOneThatHasFailed(t *testing.T) {
+	for name, c := range map[string]struct {
+		arriving int
+		late     time.Duration
+		moves    int
+	}{
+		"full":              {600, 0, 0},
+		"failed":            {100, 0, 1},
+		"short of the time": {100, 100 * ms, 0},
+	} {
+		w := newWorld(3, 1)
+		w.commit(100, 10*time.Second)
+		w.commit(600, time.Second)
+		w.nodes[0].ailment = delayed(2 * time.Second)
+		w.nodes[0].figures = func(_ *node, v *wire.Vitals) { v.WorkUs = Micros(c.late) }
+		if w.commit(c.arriving, 3*time.Second); w.moves != c.moves {
+			t.Errorf("%s: %d moves", name, w.moves)
+		}
+	}
+}
+
 const faultIsGone = "the fault is gone: have this test demand that, and take the fault out of the manual"
 
 // This test is expected to fail: it passes only for as long as the fault is there. See journal/floods.md.

@@ -132,7 +132,7 @@ func (w *world) commit(perSecond int, length time.Duration) {
 	gap := time.Second / time.Duration(perSecond)
 	for range length / gap {
 		for _, n := range w.nodes {
-			n.panel.Worked(w.now, deviceAt(w.leader))
+			n.panel.Worked(w.now, deviceAt(w.leader), 300)
 			w.challenge(n)
 		}
 		w.sleep(gap)
@@ -440,7 +440,7 @@ func TestAMonitorRestsThoughItsLastStrandLeftAmidWork(t *testing.T) {
 	w.commit(500, time.Second)
 	n := w.nodes[0]
 	for range entriesPerRound {
-		n.panel.Worked(w.now, deviceAt(w.leader))
+		n.panel.Worked(w.now, deviceAt(w.leader), 300)
 	}
 	n.panel.Leave()
 	w.sleep(time.Minute)
