@@ -34,6 +34,9 @@ type search struct {
 	// crowded says that there has been such a relay in this round.
 	crowded bool
 	rounds  int
+	// thorough says that this round may try every way to a fellow voter. The next that may begins after thoroughAt.
+	thorough   bool
+	thoroughAt time.Time
 	// since is when a round first failed for the messages that are waiting, and retryAt when the next may begin.
 	since, retryAt time.Time
 	problem        string
@@ -67,7 +70,14 @@ func (p *peer) likelyPools() []*pool {
 // that has no majority, or a fellow voter.
 func (p *peer) isWorthEveryRelay() bool {
 	is := p.is()
-	return p.search.rounds > 0 && (is.voter && is.served || p.mesh.directory.isSought(p.id))
+	return p.search.rounds > 0 && (is.voter && is.served && p.search.thorough || p.mesh.directory.isSought(p.id))
+}
+
+// isSurelyAway reports whether every way to a fellow voter has just been tried. It is probably a laptop that is shut, and
+// will call when it is back. Until then the likely relays are enough, unless a strand lacks its majority.
+func (p *peer) isSurelyAway() bool {
+	is := p.is()
+	return p.search.rounds > 0 && is.voter && is.served && !p.isWorthEveryRelay()
 }
 
 // isSleeper reports whether the peer stores nothing. Such a device comes and goes all day, and calls when it is back.
@@ -126,7 +136,7 @@ func (p *peer) findRoute(now time.Time) (route, bool) {
 	if down != nil && (len(s.asked) == 0 || down.Leaving()) {
 		return route{relay: down}, true
 	}
-	if p.current != nil {
+	if p.current != nil && !p.isSurelyAway() {
 		p.current.probeThroughVoter(now, s.rounds)
 	}
 	p.endRound(now, len(relays) > 0)
@@ -137,6 +147,9 @@ func (p *peer) endRound(now time.Time, hasRelays bool) {
 	s := &p.search
 	if s.rounds++; s.since.IsZero() {
 		s.since = now
+	}
+	if s.thorough = !now.Before(s.thoroughAt); s.thorough {
+		s.thoroughAt = now.Add(timing.Search)
 	}
 	s.asked, s.denials, s.problem = nil, 0, problemNoRelays
 	if hasRelays {

@@ -31,6 +31,28 @@ func TestVotersStopSeekingAFellowThatHasGoneToSleep(t *testing.T) {
 	})
 }
 
+func TestAMessageForAFellowThatSleepsTriesEveryRelayOnlyOnce(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const relays = 12
+		r := startRegion(t, relays, 0)
+		voter := func(name, host string) *device {
+			return r.start(name, host, hubDelay).join(r.relays, true, "x", "y", "z").awaitHomes(t, 2)
+		}
+		x, y, z := voter("x", xHost), voter("y", yHost), voter("z", phoneHost(0))
+		x.reach(t, y.id, time.Second)
+		x.reach(t, z.id, time.Second)
+		z.Suspend()
+		for message := range 3 {
+			before := x.counted().routes + y.counted().routes
+			x.Send(z.id, link.Message{Lane: link.Urgent, Data: []byte("anyone?")})
+			time.Sleep(timing.Pursuit)
+			if tried := x.counted().routes + y.counted().routes - before; tried > 2*(relays+5*likelyRelays) {
+				t.Errorf("for message %d, the two voters tried %d routes", message, tried)
+			}
+		}
+	})
+}
+
 // withSleepers returns a host whose phones have all called it, and then slept for long enough to be folded.
 func withSleepers(t *testing.T, names ...string) (host *device, phones []*device) {
 	r := startRegion(t, 1, 0)
