@@ -125,7 +125,7 @@ func (m *Mesh) resumed(now time.Time, index uint32) *circuit {
 // adopt gives a circuit to the session that a visit has become. It returns nil if another has taken its index.
 func (p *peer) adopt(now time.Time, s *session.Session, way route, visitor bool) *circuit {
 	m := p.mesh
-	if m.visits.unindex(p, s.Index); m.peers.byIndex[s.Index] != nil {
+	if m.visits.unindex(p, s.Index); m.circuitAt(s.Index) != nil {
 		return nil
 	}
 	c := &circuit{Session: s, caller: visitor, confirmed: visitor, resumed: true}
