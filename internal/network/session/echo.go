@@ -45,6 +45,10 @@ func (s *Session) takeEcho(now time.Time, b []byte) []byte {
 	if e.due.IsZero() || now.Before(e.due) {
 		return nil
 	}
+	if now.Sub(e.due) > timing.HostDelay { // this machine is behind, which may be all that has made the path look long
+		e.packet, e.due = nil, time.Time{}
+		return nil
+	}
 	for _, p := range flying[max(0, len(flying)-1):] {
 		for _, c := range p.chunks {
 			c.lane.resent += len(c.data)

@@ -89,6 +89,8 @@ type sender struct {
 	// all, reordering allows an eighth of a round trip more, as RACK does (RFC 8985).
 	lastLost   uint32
 	reordering int
+	// lostAt is when a packet was last found lost, and needlessAt when a resend last proved to have arrived beside its original.
+	lostAt, needlessAt time.Time
 	// reroutedAt is the first number that was sent by the present path.
 	reroutedAt uint32
 
@@ -154,6 +156,12 @@ func (s *sender) awaitGrant(now time.Time) time.Time {
 // and sends one again after half a round trip without waiting to learn if that too was lost.
 func (s *sender) isPressing() bool { return s.quorum && s.window.isLossy() && s.trip.measured }
 
+// isOnlyLate reports whether the latest timeouts were all of a peer that was slow to answer. A quorum then doesn't take
+// the next for a full queue, or it would send a busy host everything twice.
+func (s *sender) isOnlyLate(now time.Time) bool {
+	return now.Sub(s.needlessAt) < timing.LossMemory && now.Sub(s.lostAt) > timing.LoadMemory
+}
+
 // ackFlags asks for an acknowledgement at once if waiting for it could leave the window full.
 func (s *sender) ackFlags() Flags {
 	if s.probing || s.resuming || s.isPressing() || 2*s.bytes >= s.window.size && 4*s.unasked >= s.window.size {
@@ -207,12 +215,17 @@ func (s *sender) acknowledge(now time.Time, a *ack) bool {
 		}
 		acked += int(p.size)
 		for _, c := range p.chunks {
+			if c.acked {
+				s.needlessAt = now
+			}
 			c.acknowledge()
 		}
 	}
 	s.flying, s.bytes = dropFront(s.flying, keptFrom), s.bytes-acked
 	// If a full queue has taken all of each burst but its start, no packet has been overtaken yet to show the loss.
-	if s.quorum && s.timeouts > 1 && len(s.flying) > 0 {
+	if s.quorum && s.isOnlyLate(now) {
+		s.window.lossyRounds = 0
+	} else if s.quorum && s.timeouts > 1 && len(s.flying) > 0 {
 		s.window.lossyRounds = lossMemory
 	}
 	s.timerFrom, s.timeouts, s.spare = now, 0, 0
@@ -257,7 +270,7 @@ func (s *sender) findLosses(now time.Time) {
 		s.bytes -= int(s.flying[0].size)
 		if s.flying[0].number >= s.reroutedAt {
 			s.window.count(0, 1)
-			s.lastLost = s.flying[0].number + 1
+			s.lastLost, s.lostAt = s.flying[0].number+1, now
 			if s.meter != nil {
 				s.meter.Count(now, 0, 1)
 			}

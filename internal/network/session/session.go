@@ -220,7 +220,7 @@ func (s *Session) Expire(now time.Time, mayResend func(age time.Duration) bool) 
 // probe resends the oldest packet's worth. If that is acknowledged and the rest are not, they are known to be lost.
 func (s *Session) probe(now time.Time, c *sender) {
 	c.probing, c.probedAt, c.spare = true, now, 1
-	if c.quorum && (c.window.isLossy() || c.timeouts > 1) {
+	if c.quorum && (c.window.isLossy() || c.timeouts > 1 && !c.isOnlyLate(now)) {
 		c.spare = quorumWindow / MaxPacket
 	}
 	// A callee repeats its flight too, without which the caller can read nothing.

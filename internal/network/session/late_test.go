@@ -1,0 +1,47 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/link"
+)
+
+// A busy host stands still now and then, and loses nothing.
+func TestAQuorumSoonStopsResendingToAPeerThatIsOnlyLate(t *testing.T) {
+	for _, longest := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond} {
+		const size, gap, messages = 600, 2 * time.Millisecond, 10_000
+		p := connect(1)
+		p.a.Quorum, p.b.Quorum, p.inOrder = true, true, true
+		var resumes time.Time
+		for range messages {
+			if p.now.After(resumes) && p.random.IntN(150) == 0 {
+				resumes = p.now.Add(time.Duration(p.random.Float64() * float64(longest)))
+			}
+			p.delay = 20*time.Millisecond + max(resumes.Sub(p.now), 0)
+			p.send(p.a, link.Message{Lane: link.Steady, Data: make([]byte, size)})
+			p.run(gap)
+		}
+		p.run(time.Minute)
+		share := float64(p.a.TakeResent()) / (size * messages)
+		if t.Logf("with stalls of up to %v, %.2f of the bytes were resent, and %d acknowledgements came", longest, share, p.b.packets); share > 0.02 || len(p.b.got) != messages {
+			t.Fail()
+		}
+	}
+}
+
+func TestAMachineThatIsBehindSendsNoEcho(t *testing.T) {
+	for late, want := range map[time.Duration]bool{0: true, 2 * timing.HostDelay: false} {
+		p := connect(1)
+		p.delay = 60 * time.Millisecond
+		p.a.Rerouted(p.now, true)
+		p.chat(1)
+		p.send(p.a, link.Message{Lane: link.Urgent, Data: []byte("payment")})
+		p.a.Next(p.now, make([]byte, 0, MaxPacket), &p.a.queue, 0)
+		echo, _ := p.a.Next(p.now.Add(timing.EchoGap+late), make([]byte, 0, MaxPacket), &p.a.queue, 0)
+		if echo != nil != want || !p.a.echo.due.IsZero() {
+			t.Errorf("%v late, it sent %d bytes, and another is due at %v", late, len(echo), p.a.echo.due)
+		}
+	}
+}
