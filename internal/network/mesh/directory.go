@@ -61,6 +61,8 @@ type directory struct {
 	stores map[ids.Device]int
 	// unproven counts the circles in which a device only claims to.
 	unproven map[ids.Device]int
+	// inUse is the last list of all relays. Each comparison of voters asks for that, and sorting it is slow.
+	inUse []relayaddr.Address
 	// version rises with every change.
 	version uint64
 }
@@ -412,5 +414,8 @@ func (d *directory) relaysOf(strand ids.Strand) []relayaddr.Address {
 			all[a] = true
 		}
 	}
-	return slices.SortedFunc(maps.Keys(all), func(a, b relayaddr.Address) int { return cmp.Compare(a.String(), b.String()) })
+	if len(all) != len(d.inUse) || slices.ContainsFunc(d.inUse, func(a relayaddr.Address) bool { return !all[a] }) {
+		d.inUse = slices.SortedFunc(maps.Keys(all), func(a, b relayaddr.Address) int { return cmp.Compare(a.String(), b.String()) })
+	}
+	return d.inUse
 }
