@@ -142,6 +142,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Choosing routes](routes.md)
 - [Full relays, and routes that come home](full-relays.md)
 - [What packets cost a host and a relay](network-cost.md)
+- [The hosts' transport: its locks, searches, sleepers and resends](transport-cost.md)
 - [Large messages: our own sender, or QUIC inside a session](large-messages.md)
 - [One sender, and what it took to keep a crowd from flooding a link](congestion.md)
 - [Lossy links](lossy-links.md)
