@@ -28,10 +28,10 @@ We then counted packets by cause, with a throwaway patch. These are a second's, 
 | Entries, their answers and the voters' pings | 2,278 | 2,936 | Pings to relays | 844 | 5,805 |
 | Catching up | 1,421 | 24 | Bare acknowledgements | 909 | 689 |
 | Answers to devices | 1,053 | 3,006 | Echoes | 142 | 806 |
-| Searches for absent voters | 292 | 74 | Tests of other routes | 28 | 1,880 |
-| Bare acknowledgements | 126 | 662 | Resends | 47 | 696 |
+| Searches for absent voters | 267 | 74 | Tests of other routes | 28 | 1,880 |
+| Bare acknowledgements | 126 | 662 | Resends | 47 | 471 |
 | Echoes; answers to tests of routes | 101; 37 | 782; 1,776 | | | |
-| Resends to voters; to devices | | 1,380; 837 | | | |
+| Resends to voters; to devices | | 1,301; 754 | | | |
 
 **Two things that we meant to build were there already.** Between voters, 24 packets in 2,300 were bare acknowledgements, and the news of a commit rides on the next append unless a reader waits for it.
 What is left when calm is feeds and catching up. What grows in a collapse is resends, echoes, and devices' pings and tests.
@@ -93,7 +93,7 @@ Echoes are for long paths, but a path that is measured while a machine is behind
 
 ## A failed uplink, and large packets
 
-A leader whose uplink fell to a sixth of its need, behind a buffer of 2 s, was reported to answer 46% of payments within a second. `gray` now has that fault, and at first **didn't show it**: in 16 runs, with other rates,
+A leader whose uplink fell to a sixth of its need, behind a buffer of 2 s, was reported to answer 46% of payments within a second. `gray` now has that fault, and at first **didn't show it**: in 14 runs, with other rates,
 strengths, sizes of payment, links and direct paths, the lead moved in 2 s. We had guessed that pings overtook the entries. They don't, since the queue is in the link.
 
 It shows when the fault comes within about 3 s of a rise in the load (`--calm 1s`). [A surge excuses a slow leader](slow-leaders.md), since no ping tells a failed link from a full one. But the entries do: a full link delivers as many bytes as ever.
@@ -106,9 +106,10 @@ So a leader loses the excuse if its entries have halved, it takes over 250 ms to
 | 150 a second, beside 30 quiet strands | 68% | 100% |
 
 In the first, the lead moved in time, and the devices then refused their own payments as `overloaded` for three seconds more. Their windows had shrunk, and the load had never been steady for long enough to reopen them. That is not mended.
+An uplink that failed in spells gave 97%, in one run.
 
 **We could not reproduce the other report,** that a relay which loses two thirds of its large packets leaves 75% answered. In 15 runs of `gray`, with "large" from 200 to 1,000 bytes, every payment from 3 s on was answered within a second.
-So it was in simulation, but for 5 of 21,000, with loss in one direction or both, and phones that pay every 50 ms to 8 s. Nothing was changed. One lead is untried: a relay that has lately ailed counts as no better for a minute,
+So it was in simulation, but for 5 of 37,000, with loss in one direction or both, and phones that pay every 50 ms to 8 s. Nothing was changed. One lead is untried: a relay that has lately ailed counts as no better for a minute,
 so a second fault on the same network may find no relay to go to.
 
 ## Go's monitor thread
