@@ -13,7 +13,9 @@ type Class uint8
 const (
 	// Consensus is whatever has begun and must be finished: messages, the log, commits and their verdicts.
 	Consensus Class = iota
-	// Payments is the start of a transaction: letting it in, and running it. Each makes work for Consensus.
+	// Arrivals answers the probes with which devices begin. An early answer is cheap, above all if it is a refusal.
+	Arrivals
+	// Payments runs transactions, and feeds the readers whose transactions may be waiting.
 	Payments
 	// Feeds sends commits to devices that aren't waiting for them.
 	Feeds
@@ -27,14 +29,14 @@ const (
 	classCount = iota
 )
 
-var classNames = [classCount]string{"consensus", "payments", "feeds", "queries", "copies", "checkpoints"}
+var classNames = [classCount]string{"consensus", "arrivals", "payments", "feeds", "queries", "copies", "checkpoints"}
 
 func (c Class) String() string { return classNames[c] }
 
 func (c Class) isSpare() bool { return c >= Feeds }
 
 // floorParts says what a class gets however busy those before it are: one part in so many of a core.
-var floorParts = [classCount]int64{Payments: 4, Feeds: 32, Queries: 32, Copies: 32, Checkpoints: 32}
+var floorParts = [classCount]int64{Arrivals: 32, Payments: 8, Feeds: 16, Queries: 32, Copies: 32, Checkpoints: 32}
 
 const (
 	// A class claims its floor only once it has been passed over for so long.
@@ -83,6 +85,19 @@ func (l *Loop) Lag() time.Duration {
 	return l.lag(l.now())
 }
 
+// LagOf is how long the next step of one class has waited.
+func (l *Loop) LagOf(c Class) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.classes[c].waited(l.now())
+}
+
+// Lag is [Loop.LagOf] the task's class.
+func (t *Task) Lag() time.Duration { return t.loop.LagOf(t.class) }
+
+// Waited is how long the run in progress waited for its turn. Only the task may call it.
+func (t *Task) Waited() time.Duration { return t.began - t.kickedAt }
+
 // Usage returns that of each class.
 func (l *Loop) Usage() []Usage {
 	l.mu.Lock()
@@ -120,7 +135,7 @@ func (l *Loop) Turn(ctx context.Context, c Class) (done func(), err error) {
 }
 
 func (b *budget) lag(now time.Duration) time.Duration {
-	return max(b.classes[Consensus].waited(now), b.classes[Payments].waited(now))
+	return max(b.classes[Consensus].waited(now), b.classes[Arrivals].waited(now), b.classes[Payments].waited(now))
 }
 
 // choose returns the class that should have the next step, or nil if none can.

@@ -33,7 +33,7 @@ func TestClassesRunInOrderOfUrgency(t *testing.T) {
 	withCores(t, 1, func(t *testing.T, l *Loop) {
 		var ran []Class
 		l.NewTask(func() {
-			for _, c := range []Class{Checkpoints, Feeds, Consensus, Copies, Payments, Queries} {
+			for _, c := range []Class{Checkpoints, Feeds, Consensus, Copies, Payments, Arrivals, Queries} {
 				l.NewTask(func() { ran = append(ran, c) }).In(c).Kick()
 			}
 		}).Kick()
@@ -53,7 +53,7 @@ func TestEachClassKeepsItsFloorAndNoMore(t *testing.T) {
 			}
 		}
 		time.Sleep(span)
-		for _, u := range l.Usage()[Payments:] {
+		for _, u := range l.Usage()[Arrivals:] {
 			if floor := span / time.Duration(floorParts[u.Class]); u.Took < floor*3/4 || u.Took > floor*11/10 {
 				t.Errorf("%v had %v, with a floor of %v", u.Class, u.Took, floor)
 			}

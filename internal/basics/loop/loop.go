@@ -118,7 +118,7 @@ func (l *Loop) staff(now time.Duration) {
 
 // reinforce takes another core, if there is one, for work that has waited, or that would wait behind spare work.
 func (l *Loop) reinforce(now time.Duration) {
-	urgent := l.classes[Consensus].first != nil || l.classes[Payments].first != nil
+	urgent := l.classes[Consensus].first != nil || l.classes[Arrivals].first != nil || l.classes[Payments].first != nil
 	onlySpare := len(l.runners) == 1 && l.runners[0].task != nil && l.runners[0].task.class.isSpare()
 	if (urgent && onlySpare || l.nextQueue(now).waited(now) >= behind) && len(l.runners) < l.cores {
 		l.addRunner()

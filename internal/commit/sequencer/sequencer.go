@@ -160,7 +160,7 @@ func New(o Options) *Sequencer {
 		o.Cores = new(Cores)
 	}
 	s := &Sequencer{Options: o, nonce: ids.Nonce(), born: time.Now(), countdown: o.Countdown, queue: newQueue(), held: map[jobID]time.Duration{}}
-	s.task, s.sweeper = s.newTask(s.step), s.newTask(s.sweep)
+	s.task, s.sweeper = s.newTask(s.step).In(loop.Payments), s.newTask(s.sweep)
 	s.turn = turn{cores: o.Cores, granted: s.task.Kick}
 	s.backlogTurn = turn{cores: o.Cores.forBacklogs(), granted: s.task.Kick}
 	s.ctx, s.cancel = context.WithCancel(context.Background())

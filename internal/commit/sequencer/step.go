@@ -13,6 +13,10 @@ import (
 // turns at the [Cores] until it has caught up and its jobs are short again.
 const inTurn = time.Millisecond
 
+// A step that has waited for its turn may last one part in waitParts of that. With a millisecond in each round of a long
+// line, a busy strand would get as little as one with a single payment, and be the only one to refuse any.
+const waitParts = 4
+
 // newTask makes a task whose panic ends the tenure at once. That also stops a step which is running beside it, and
 // would go on building on a batch that is in no log.
 func (s *Sequencer) newTask(run func()) *loop.Task { return s.NewTask(s.endingOnPanic(run)) }
@@ -81,7 +85,7 @@ func (h *head) work() error {
 	if time.Since(h.lastCut) < 2*inTurn && h.Cores.hasSpare() {
 		h.heavy = true
 	}
-	for began := time.Now(); h.ctx.Err() == nil; {
+	for ends := time.Now().Add(max(inTurn, h.task.Waited()/waitParts)); h.ctx.Err() == nil; {
 		untilRound := h.schedule()
 		ran, lacksCore, err := h.runOne()
 		if err != nil {
@@ -102,7 +106,7 @@ func (h *head) work() error {
 			}
 			return h.pause(min(wait, untilRound))
 		}
-		if time.Since(began) < inTurn || !h.hasWork() {
+		if time.Now().Before(ends) || !h.hasWork() {
 			continue
 		}
 		if h.heavy = true; !h.Cores.hasSpare() {

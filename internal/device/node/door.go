@@ -17,11 +17,11 @@ import (
 // and stay that way. Nearly all new work begins with a probe, so while the loop is behind, those wait at the door.
 // Any probe may be lost or late, so this bears on no promise. See journal/whole-network.md.
 const (
-	// The loop is behind once its first task has waited doorLag.
-	doorLag = 10 * time.Millisecond
-	// So many of each line are let in at each of the door's turns: while the loop is behind, and otherwise.
-	fewAtDoor, manyAtDoor = 4, 24
-	doorRoom              = 8192
+	// The loop is behind once work that has begun waits doorLag.
+	doorLag = 2 * time.Millisecond
+	// So many of each line are let in at each of the door's turns, which come when that work has run out.
+	atOnce   = 4
+	doorRoom = 8192
 	// A device that has had no answer for doorWait asks again, so to keep a probe for longer would be to answer it twice.
 	doorWait = courier.AskAgain
 	// Readers are ranked by the seconds for which they have been asking.
@@ -69,7 +69,7 @@ type caller struct {
 
 func newDoor(l *loop.Loop, admit, turnAway func(*slot, arrival)) *door {
 	d := &door{loop: l, admit: admit, turnAway: turnAway}
-	d.opener = l.NewTask(d.open)
+	d.opener = l.NewTask(d.open).In(loop.Arrivals)
 	return d
 }
 
@@ -85,7 +85,7 @@ func (n *Node) sayBusy(s *slot, a arrival) {
 func (d *door) knock(s *slot, a arrival) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.isEmpty() && d.loop.Lag() < doorLag {
+	if d.isEmpty() && d.loop.LagOf(loop.Consensus) < doorLag {
 		d.admit(s, a)
 		return
 	}
@@ -115,14 +115,10 @@ func (d *door) mayRank(r reader) bool {
 func (d *door) isEmpty() bool { return d.writers.waiting+d.readers.waiting == 0 }
 
 func (d *door) open() {
-	count := manyAtDoor
-	if d.loop.Lag() >= doorLag {
-		count = fewAtDoor
-	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.serve(&d.writers, count)
-	d.serve(&d.readers, count)
+	d.serve(&d.writers, atOnce)
+	d.serve(&d.readers, atOnce)
 	if !d.isEmpty() {
 		d.opener.Kick()
 	}

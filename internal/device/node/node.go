@@ -175,7 +175,7 @@ func Open(c Config) (*Node, error) {
 				Key: disk.Key(), Self: ids.DeviceOf(disk.Key()), Records: disk.Records(), Now: c.Now, Logger: c.Logger, Counts: metrics,
 				Hidden: c.RelayedOnly, CallSelf: n.callSelf,
 			},
-			Disk: disk, Pool: engine.NewPool(c.TempDir), Donor: catchup.NewDonor(),
+			Disk: disk, Pool: engine.NewPool(c.TempDir),
 			Metrics: metrics, Memory: c.Memory, Quota: startQuota(c.Host, disk.Size()),
 			Recalls: task.NewTurns[ids.Strand](local.MaxRecalls, 1),
 		},
@@ -202,7 +202,6 @@ func Open(c Config) (*Node, error) {
 		n.tender = n.newTender()
 		n.device.PoolChanged = n.tender.Notice
 	}
-	n.device.Donor.OnDamage = n.damaged
 	if err := n.start(); err != nil {
 		n.cancel()
 		return nil, errors.Join(err, n.closeDisk())
@@ -238,6 +237,8 @@ func (n *Node) start() (err error) {
 		return err
 	}
 	d.Level = d.Network.Level(d.Self)
+	d.Donor = catchup.NewDonor(d.Network.Loop())
+	d.Donor.OnDamage = n.damaged
 	d.Liveness = consensus.NewLiveness(d.Network)
 	context.AfterFunc(n.ctx, d.MonitorVitals(&d.Device, func(work func()) { n.spawn(work) }))
 	d.Pool.RunLiveQueriesIn(func(ctx context.Context) (func(), error) { return d.Network.Loop().Turn(ctx, loop.Queries) })

@@ -1,13 +1,14 @@
 package catchup
 
 import (
+	"context"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/replication/catchup/catchuppb"
@@ -22,16 +23,22 @@ const (
 	// Once a strand has sharePinsFrom pins, newcomers share the newest for as long as it is younger than sharePinsFor.
 	sharePinsFrom, sharePinsFor = 4, time.Minute
 	maxPins                     = 32
-	// maxQueued bounds the requests that wait for a worker.
+	// maxQueued bounds the requests that wait for their turns.
 	maxQueued = 1024
 )
+
+// Budget is the part of [loop.Loop] from which a donor gets its time.
+type Budget interface {
+	Turn(context.Context, loop.Class) (done func(), err error)
+	LagOf(loop.Class) time.Duration
+}
 
 // Donor serves catch-up for all of a node's strands. It runs no timer while nobody is catching up.
 type Donor struct {
 	// OnDamage, if set before the first Serve, is told when one of a strand's own pages can't be read.
 	OnDamage func(ids.Strand)
 
-	workers chan struct{} // bounds the CPU and disk that catch-up takes from live work
+	budget Budget
 
 	mu      sync.Mutex
 	visits  map[ids.Strand]map[ids.Device]*visit
@@ -39,8 +46,10 @@ type Donor struct {
 	opening map[ids.Strand]int    // requests that may be about to pin a state
 	seats   seats
 	queued  int
-	sweeper *time.Timer
-	closed  bool
+	// lastReturn is the latest time at which a receiver that came while there was no spare time was told to return.
+	lastReturn time.Time
+	sweeper    *time.Timer
+	closed     bool
 }
 
 type visitor struct {
@@ -70,10 +79,10 @@ func (v *visit) holds(state *catchuppb.State) bool {
 	return m.Index == state.GetIndex() && uint64(m.Checksum) == state.GetChecksum()
 }
 
-// NewDonor returns a donor that uses at most a quarter of the cores, and at most four.
-func NewDonor() *Donor {
+// NewDonor returns a donor that works in the node's spare time.
+func NewDonor(budget Budget) *Donor {
 	return &Donor{
-		workers: make(chan struct{}, min(4, max(1, runtime.GOMAXPROCS(0)/4))),
+		budget:  budget,
 		visits:  map[ids.Strand]map[ids.Device]*visit{},
 		pins:    map[ids.Strand][]*pin{},
 		opening: map[ids.Strand]int{},

@@ -94,12 +94,10 @@ func TestDropCutsRequestsThatAreWaiting(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		donor := w.add().commit(10, 0)
 		state := donor.ask(1, openRequest(0)).GetOffer().GetState()
-		for range cap(donor.donor.workers) {
-			donor.donor.workers <- struct{}{}
-		}
+		donor.budget.core <- struct{}{}
 		time.AfterFunc(time.Second, func() {
 			donor.donor.Drop(strand, ids.Device{0xff, 1})
-			<-donor.donor.workers
+			<-donor.budget.core
 		})
 		if reply, err := donor.serve(1, getRequest(state, 1)); err == nil || reply.GetPages() != nil {
 			t.Errorf("a dropped device got %v", reply)
@@ -161,13 +159,12 @@ func TestPagesGoUncompressedOnlyWhenWorkersAreScarce(t *testing.T) {
 			const count = 1000
 			w.jitter = hurryAfter // or requests would keep in step with the worker
 			donor := w.add().commit(count, 0)
-			donor.donor.workers = make(chan struct{}, 1)
 			donor.backlogged = c.backlogged
 			if c.scarce {
 				defer every(time.Millisecond, func() {
-					donor.donor.workers <- struct{}{}
+					donor.budget.core <- struct{}{}
 					time.Sleep(4 * hurryAfter)
-					<-donor.donor.workers
+					<-donor.budget.core
 				})()
 			}
 			w.add().mustReach(donor, time.Minute, Options{Trusted: list(donor)})
@@ -189,6 +186,32 @@ func TestFinishedJoinersDontKeepOthersFromAPin(t *testing.T) {
 				t.Fatalf("phone %d got %v, with %d pins", phone, reply, donor.pins())
 			}
 			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+func TestADonorWithNoSpareTimeFinishesTransfersAndBeginsOnlyThoseThatAreAwaited(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		donor := w.add().commit(10, 0)
+		state := donor.ask(1, openRequest(0)).GetOffer().GetState()
+		donor.budget.lag = noRoomAfter
+		if donor.ask(1, getRequest(state, 1)).GetPages() == nil {
+			t.Error("a transfer was dropped half done")
+		}
+		first := openRequest(0)
+		if first.GetOpen().Empty = true; donor.ask(2, first).GetOffer() == nil {
+			t.Error("a joiner was put off")
+		}
+		var last uint32
+		for phone := range byte(200) {
+			refusal := donor.ask(3+phone, openRequest(0)).GetRefusal()
+			if refusal.GetReason() != catchuppb.Refusal_BUSY || refusal.GetRetryAfterMs() <= last {
+				t.Fatalf("phone %d got %v, after a wait of %d ms for the one before", phone, refusal, last)
+			}
+			last = refusal.GetRetryAfterMs()
+		}
+		if donor.budget.lag = 0; donor.ask(3, openRequest(0)).GetOffer() == nil {
+			t.Error("a phone was put off though there was time")
 		}
 	})
 }

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/loop"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/replication/catchup/catchuppb"
@@ -19,9 +22,12 @@ import (
 const (
 	// maxRequest is well above the size of any honest request.
 	maxRequest = 4096
-	// A request that has waited this long for a worker, while the link has run dry, shows that cores are the scarcer.
+	// A request that has waited this long for its turn, while the link has run dry, shows that cores are the scarcer.
 	// Its pages go uncompressed, which takes a quarter of the time.
 	hurryAfter = 5 * time.Millisecond
+	// While requests wait longer than noRoomAfter no transfer begins, so that those which have begun end, and no receiver
+	// takes the wait for silence. Those that are put off come back returnGap apart.
+	noRoomAfter, returnGap = askNextAfter / 4, 5 * time.Millisecond
 )
 
 var (
@@ -92,6 +98,24 @@ func refuse(reason catchuppb.Refusal_Reason) *catchuppb.Reply {
 	return &catchuppb.Reply{Kind: &catchuppb.Reply_Refusal{Refusal: &catchuppb.Refusal{Reason: reason}}}
 }
 
+func busy(wait time.Duration) *catchuppb.Reply {
+	reply := refuse(catchuppb.Refusal_BUSY)
+	reply.GetRefusal().RetryAfterMs = uint32(max(wait, minReturnIn).Milliseconds()) + 1
+	return reply
+}
+
+// putOff returns how long a receiver should stay away, so that a crowd comes back as a trickle.
+func (d *Donor) putOff(now time.Time) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	wait := max(d.lastReturn.Sub(now), minReturnIn) + returnGap
+	if wait > timing.BackgroundRetry {
+		return timing.BackgroundRetry + rand.N(timing.BackgroundRetry)
+	}
+	d.lastReturn = now.Add(wait)
+	return wait
+}
+
 // job is an admitted request, and what it is about.
 type job struct {
 	request  *catchuppb.Request
@@ -111,21 +135,19 @@ func (j *job) suits(s *store.Snapshot) bool {
 func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb.Request) (reply *catchuppb.Reply, err error) {
 	weight := len(r.GetGet().GetPages()) + logWeight(uint64(r.GetTail().GetLength()))
 	j := &job{request: r, log: h.Log, since: h.Since, claim: claim{weight, r.GetRemaining(), h.Pressing}}
+	// A strand waits for its storage members, and a person for a first copy. The rest have a replica that can be read meanwhile.
+	class := loop.Copies
+	if h.Pressing || r.GetOpen().GetEmpty() {
+		class = loop.Feeds
+	} else if r.GetOpen() != nil && r.GetOpen().GetResume() == nil && d.budget.LagOf(class) >= noRoomAfter {
+		return busy(d.putOff(time.Now())), nil
+	}
 	if refusal := d.receive(who, h, j); refusal != nil {
 		return j.refer(refusal, h), nil
 	}
 	defer j.snapshot.Release()
 
-	queued := time.Now()
-	select {
-	case d.workers <- struct{}{}:
-		hurried := time.Since(queued) > hurryAfter && (h.Backlogged == nil || !h.Backlogged())
-		reply, err = j.answer(hurried)
-		<-d.workers
-	case <-ctx.Done():
-		err = ctx.Err()
-	}
-	if err == nil {
+	if reply, err = d.answerInTurn(ctx, class, h, j); err == nil {
 		j.refer(reply, h)
 	}
 	d.mu.Lock()
@@ -143,6 +165,16 @@ func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb
 		j.visit.finish()
 	}
 	return reply, nil
+}
+
+func (d *Donor) answerInTurn(ctx context.Context, class loop.Class, h Holdings, j *job) (*catchuppb.Reply, error) {
+	queued := time.Now()
+	done, err := d.budget.Turn(ctx, class)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	return j.answer(time.Since(queued) > hurryAfter && (h.Backlogged == nil || !h.Backlogged()))
 }
 
 // receive admits a job, against the present head if it names no state.
@@ -226,9 +258,7 @@ func (d *Donor) admit(who visitor, head *store.Snapshot, j *job) (refusal *catch
 		v.pin, v.tail = nil, &tail{after: r.GetTail().GetAfter()}
 	}
 	if !admitted {
-		busy := refuse(catchuppb.Refusal_BUSY)
-		busy.GetRefusal().RetryAfterMs = uint32(max(wait, minReturnIn).Milliseconds()) + 1
-		return busy
+		return busy(wait)
 	}
 	if j.visit, j.tail, j.snapshot = v, v.tail, head; r.GetOpen() != nil || r.GetState() != nil {
 		j.snapshot, v.pin.used = v.pin.snapshot, now

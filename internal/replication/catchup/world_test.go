@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/lab/bubble"
@@ -77,16 +78,35 @@ type device struct {
 	uplink, downlink uplink
 	lanes            *lanes // if set, replies wait here and not in the uplink
 	dead             atomic.Bool
+	budget           oneCore
 	tamper           func(reply []byte) []byte
 	bulkRequests     atomic.Int64 // that it has made
 	requests, bytes  atomic.Int64
 }
 
+// oneCore is a [Budget] that a test can occupy.
+type oneCore struct {
+	core chan struct{}
+	lag  time.Duration
+}
+
+func (b *oneCore) Turn(ctx context.Context, _ loop.Class) (done func(), err error) {
+	select {
+	case b.core <- struct{}{}:
+		return func() { <-b.core }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (b *oneCore) LagOf(loop.Class) time.Duration { return b.lag }
+
 func (w *world) add() *device { return w.addOn(vfs.NewCrashableMem(), "data") }
 
 func (w *world) addOn(fs vfs.FS, dir string) *device {
 	n := len(w.devices) + 1
-	d := &device{world: w, id: ids.Device{byte(n), byte(n >> 8)}, fs: fs, dir: dir, donor: NewDonor(), rng: rand.New(rand.NewPCG(7, 0))}
+	d := &device{world: w, id: ids.Device{byte(n), byte(n >> 8)}, fs: fs, dir: dir, budget: oneCore{core: make(chan struct{}, 1)}, rng: rand.New(rand.NewPCG(7, 0))}
+	d.donor = NewDonor(&d.budget)
 	w.devices[d.id] = d
 	d.open()
 	w.t.Cleanup(func() { d.donor.Close(); ok(w.t, d.store.Close()) })

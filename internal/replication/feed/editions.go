@@ -97,11 +97,11 @@ func (e *editions) leapFrom(index uint64) *wire.Entry {
 	return nil
 }
 
-// expire lets go of the trail once an edition is overdue. It returns when to call again, or never.
-func (e *editions) expire(now, never time.Time) time.Time {
+// expire lets go of the trail once an edition is overdue. It returns when to call again, or the zero time.
+func (e *editions) expire(now time.Time) time.Time {
 	if over := e.next.Add(slowPace); e.trail != nil && now.Before(over) {
 		return over
 	}
 	e.endLeaps()
-	return never
+	return time.Time{}
 }

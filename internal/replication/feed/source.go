@@ -6,7 +6,6 @@ package feed
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
@@ -34,10 +34,12 @@ const (
 	referEvery = 5 * time.Second
 	// sourceGrid is what the times at which sources are born are multiples of.
 	sourceGrid = slowPace / 25
-	// maxShared bounds the large entries that are kept encoded for subscribers who have yet to be sent them.
-	maxShared = 4
 	// maxRequests bounds the messages of subscribers that wait while the log is being read.
 	maxRequests = 1 << 14
+	// longestPush is how long one step may feed subscribers that aren't reading.
+	longestPush = time.Millisecond
+	// A question that would wait lateAnswer for spare time is put off aloud, or its sender would look for another source.
+	lateAnswer = stalledAfter / 3
 )
 
 // Paths is the part of [link.Network] by which a source judges its subscribers' links.
@@ -70,15 +72,16 @@ type SourceOptions struct {
 // Source feeds one strand's subscribers from the local replica. It is safe for concurrent use, and only Refer may block.
 type Source struct {
 	SourceOptions
-	pump    *loop.Task
-	born    time.Time
-	standby standby
+	// Both tasks push. The prompt one serves only readers, whose transactions may be waiting, and the other all, in spare time.
+	prompt, spare *loop.Task
+	born          time.Time
+	standby       standby
 
 	mu       sync.Mutex
 	requests []request
 	horizon  horizon
-	// due is when the first subscriber may be sent the next commit.
-	due time.Time
+	// due is when each task may first send the next commit.
+	due times
 	// subscribed says that there is any, and awaited that one's strand is in use.
 	subscribed, awaited bool
 	// roster is the one that the last turn saw.
@@ -87,9 +90,21 @@ type Source struct {
 	// pushing is held while the log is read, so nothing that the network or Raft calls may take it.
 	pushing     sync.Mutex
 	subscribers map[ids.Device]*subscriber
-	messages    map[uint64]*message // by the index before them
+	messages    map[span]*message
 	editions    editions
 	phases      task.Spread
+}
+
+// times has one for each of a source's tasks. The zero time is never.
+type times struct{ prompt, spare time.Time }
+
+// note brings forward the time of the task that serves a subscriber.
+func (ts *times) note(sub *subscriber, at time.Time) {
+	if sub.use == wire.Follow_READING {
+		ts.prompt = timing.Earlier(ts.prompt, at)
+	} else {
+		ts.spare = timing.Earlier(ts.spare, at)
+	}
 }
 
 type request struct {
@@ -120,17 +135,18 @@ func (h *horizon) observe(index uint64, now time.Time) {
 
 // NewSource returns a Source with no subscribers.
 func NewSource(o SourceOptions) *Source {
-	s := &Source{SourceOptions: o, subscribers: map[ids.Device]*subscriber{}, messages: map[uint64]*message{}}
+	s := &Source{SourceOptions: o, subscribers: map[ids.Device]*subscriber{}, messages: map[span]*message{}}
 	s.horizon.last = o.Replica.State().Index
 	s.born = time.Now().Add(task.OnGrid(0, sourceGrid) - sourceGrid) // so that the slots of many strands share a wake-up
 	s.standby.open(s)
-	s.pump = o.NewTask(s.push)
+	s.prompt, s.spare = o.NewTask(func() { s.push(false) }).In(loop.Payments), o.NewTask(func() { s.push(true) }).In(loop.Feeds)
 	return s
 }
 
 // Close stops the feed.
 func (s *Source) Close() {
-	s.pump.Close()
+	s.prompt.Close()
+	s.spare.Close()
 	s.standby.task.Close()
 	s.editions.endLeaps()
 }
@@ -149,12 +165,23 @@ func (s *Source) Follow(from ids.Device, m *wire.Follow) {
 		s.standby.take(from, m)
 		return
 	}
+	pump := s.spare
+	if m.GetUse() == wire.Follow_READING && !m.GetStop() {
+		pump = s.prompt
+	} else if m.GetAsk() && pump.Lag() >= lateAnswer && s.Current() {
+		s.saySending(from, s.Replica.State())
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.requests) < maxRequests {
 		s.requests = append(s.requests, request{from, m})
 	}
-	s.pump.Kick()
+	pump.Kick()
+}
+
+// saySending tells a subscriber that its answer will come.
+func (s *Source) saySending(to ids.Device, state *replica.State) {
+	s.notify(to, &wire.Feed{Sending: true, Applied: state.Index, LedTerm: s.ledTerm(turn{State: state})})
 }
 
 // Unsubscribe stops feeding a device.
@@ -167,7 +194,7 @@ func (s *Source) Awaited() bool {
 	return s.awaited
 }
 
-// Applied says that the replica has advanced, or is no longer kept current. It wakes the pump only for a subscriber that is due.
+// Applied says that the replica has advanced, or is no longer kept current. It wakes a task only for a subscriber that is due.
 func (s *Source) Applied() {
 	now, current := time.Now(), s.Current()
 	s.mu.Lock()
@@ -180,17 +207,21 @@ func (s *Source) Applied() {
 	case current && state.Roster == s.roster:
 		s.wakeAt(s.due, now)
 	default:
-		s.pump.Kick()
+		s.prompt.Kick()
 	}
 }
 
-// wakeAt has the pump run at a time, or sooner. If that has come, it runs in this turn of the loop.
-func (s *Source) wakeAt(at, now time.Time) {
-	if at.After(now) {
-		s.pump.KickAt(at)
-	} else {
-		s.pump.Kick()
+// wakeAt has each task run at its time, or sooner. If that has come, it runs in this turn of the loop.
+func (s *Source) wakeAt(at times, now time.Time) {
+	wake := func(pump *loop.Task, at time.Time) {
+		if at.After(now) {
+			pump.KickAt(at)
+		} else if !at.IsZero() {
+			pump.Kick()
+		}
 	}
+	wake(s.prompt, at.prompt)
+	wake(s.spare, at.spare)
 }
 
 // Refer picks subscribers that a device which is far behind might take pages from: one that is preferred, and one other.
@@ -208,7 +239,7 @@ func (s *Source) Refer(preferred func(ids.Device) bool) []ids.Device {
 	return slices.Collect(maps.Values(picked))
 }
 
-// turn is what one run of the pump goes by. One state decides both who is a member and how far the feed goes,
+// turn is what one push goes by. One state decides both who is a member and how far the feed goes,
 // so nothing after a removal reaches the removed.
 type turn struct {
 	*replica.State
@@ -224,8 +255,8 @@ func (t turn) newsAgeMs() *uint32 {
 	return nil
 }
 
-// push sends the next message to each subscriber that is due one.
-func (s *Source) push() {
+// push sends the next message to each subscriber that is due one: to all if the time is spare, and otherwise to readers.
+func (s *Source) push(isSpare bool) {
 	s.pushing.Lock()
 	defer s.pushing.Unlock()
 	s.mu.Lock()
@@ -238,12 +269,13 @@ func (s *Source) push() {
 		s.take(r, t)
 	}
 
-	never := t.now.Add(IdleCheck)
-	due, unfinished, awaited := never, never, false
+	var due, unfinished times
+	awaited := false
 	serving := t.Usable() && s.Current()
 	if !serving || rosterChanged || t.Index < s.editions.index { // a replica that had diverged may go back
 		s.editions.endLeaps()
 		s.editions = editions{}
+		maps.DeleteFunc(s.messages, isSmall)
 	}
 	for device, sub := range s.subscribers {
 		// A change of members waits for no slot. Whose recovery a device would believe depends on it.
@@ -253,19 +285,26 @@ func (s *Source) push() {
 		s.callAgain(device, sub, t)
 		if !serving || !t.Admits(device) || t.Roster.MayGetPages(device, s.Paths.Level) != nil {
 			s.drop(device, &wire.Feed{Declined: true})
-		} else if next := s.serve(device, sub, t); s.subscribers[device] != nil {
-			due, awaited = task.Earlier(due, next), awaited || sub.use < wire.Follow_UNUSED
-			if sub.owed || sub.sent < t.Index {
-				unfinished = task.Earlier(unfinished, next)
-			} else if !sub.unheardSince.IsZero() {
-				unfinished = task.Earlier(unfinished, sub.sentAt.Add(callGap))
-			}
+			continue
+		}
+		next := sub.dueAt()
+		if sub.use == wire.Follow_READING || rosterChanged || isSpare && !next.After(t.now) && time.Since(t.now) < longestPush {
+			next = s.serve(device, sub, t)
+		}
+		if s.subscribers[device] == nil {
+			continue
+		}
+		next, awaited = task.Later(next, t.now), awaited || sub.use < wire.Follow_UNUSED
+		if due.note(sub, next); sub.owed || sub.sent < t.Index {
+			unfinished.note(sub, next)
+		} else if !sub.unheardSince.IsZero() {
+			unfinished.note(sub, sub.sentAt.Add(callGap))
 		}
 	}
 	if s.forgetMessages(); len(s.subscribers) == 0 {
 		s.editions.endLeaps()
 	}
-	unfinished = task.Earlier(unfinished, s.editions.expire(t.now, never))
+	unfinished.spare = timing.Earlier(unfinished.spare, s.editions.expire(t.now))
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -273,10 +312,11 @@ func (s *Source) push() {
 	switch {
 	case !s.subscribed:
 	case !s.Current() || s.Replica.State().Roster != t.Roster:
-		s.pump.Kick()
+		s.prompt.Kick()
 	case s.Replica.State().Index > t.Index: // Applied went by the last turn's time
-		s.wakeAt(task.Earlier(due, unfinished), time.Now())
-	case unfinished != never:
+		s.wakeAt(due, time.Now())
+		fallthrough
+	default:
 		s.wakeAt(unfinished, time.Now())
 	}
 }
@@ -298,7 +338,7 @@ func (s *Source) take(r request, t turn) {
 	sub.sentAt, sub.unheardSince = time.Time{}, time.Time{} // it has just been heard
 	// The answer proper waits in line behind the entries. Without this one, a slow link would pass for a dead source.
 	if r.GetAsk() && r.GetApplied() < sub.sent && t.Admits(r.from) && s.Paths.Unsent(r.from, link.Steady) > 0 {
-		s.notify(r.from, &wire.Feed{Sending: true, Applied: t.Index, LedTerm: s.ledTerm(t)})
+		s.saySending(r.from, t.State)
 	}
 }
 
@@ -382,88 +422,4 @@ func (s *Source) drop(device ids.Device, notice *wire.Feed) {
 
 func (s *Source) notify(device ids.Device, notice *wire.Feed) {
 	s.Encode(&wire.Envelope{Body: &wire.Envelope_Feed{Feed: notice}})(device, link.Message{Lane: link.Urgent})
-}
-
-// message is the entries after some index, encoded once for all the subscribers who have got that far.
-type message struct {
-	send func(to ids.Device, m link.Message)
-	// last is the index of the last entry, and bytes the size of them all.
-	last  uint64
-	bytes int
-}
-
-func (m *message) isLarge() bool { return m.bytes > messageBytes }
-
-// messageFor returns a subscriber's next message on its way to an index, or nil if the feed can't carry that.
-func (s *Source) messageFor(sub *subscriber, goal uint64, merges bool, t turn) *message {
-	feed := &wire.Feed{Applied: max(goal, sub.sent)}
-	if leap := s.editions.leapFrom(sub.sent); merges && leap != nil {
-		feed.Entries = []*wire.Entry{leap}
-		return s.seal(feed, t)
-	}
-	if sub.sent >= goal {
-		feed.Sent = sub.sent
-		return s.seal(feed, t)
-	}
-	if m := s.messages[sub.sent]; m != nil && (m.last == goal || m.isLarge()) {
-		return m
-	}
-	if feed.Entries = s.read(sub, goal, t); len(feed.GetEntries()) == 0 {
-		return nil
-	}
-	m := s.seal(feed, t)
-	if m != nil {
-		s.messages[sub.sent] = m
-	}
-	return m
-}
-
-// seal encodes a message, unless it is too large for the feed.
-func (s *Source) seal(feed *wire.Feed, t turn) *message {
-	m := &message{last: feed.GetSent()}
-	for _, e := range feed.GetEntries() {
-		m.last, m.bytes = e.GetIndex(), m.bytes+len(e.GetData())+1
-	}
-	if m.bytes > largeEntry {
-		return nil
-	}
-	if m.bytes > 0 && !m.isLarge() && m.last >= feed.GetApplied() {
-		feed.NewsAgeMs = t.newsAgeMs()
-	}
-	feed.Entries, feed.LedTerm = packRuns(feed.GetEntries()), s.ledTerm(t)
-	m.send = s.Encode(&wire.Envelope{Body: &wire.Envelope_Feed{Feed: feed}})
-	return m
-}
-
-// read returns a message's worth of entries, or none if the subscriber must get them from package catchup.
-func (s *Source) read(sub *subscriber, goal uint64, t turn) []*wire.Entry {
-	// This spares the pump from reading the log for each of a crowd that is plainly too far behind.
-	if !sub.admitted && sub.sent < t.horizon.index {
-		if size, held := (Backlog{Replica: s.Replica}).SizeAfter(sub.sent); !held || size > 2*largeEntry {
-			return nil
-		}
-	}
-	entries, err := readEntries(s.Replica, sub.sent, goal, messageBytes)
-	if err != nil {
-		return nil
-	}
-	return entries
-}
-
-// forgetMessages keeps only a few large ones that subscribers have yet to be sent. Otherwise each subscriber's queue
-// would hold a copy of its own.
-func (s *Source) forgetMessages() {
-	maps.DeleteFunc(s.messages, func(_ uint64, m *message) bool { return !m.isLarge() })
-	if len(s.messages) == 0 {
-		return
-	}
-	hindmost := uint64(math.MaxUint64)
-	for _, sub := range s.subscribers {
-		hindmost = min(hindmost, sub.sent)
-	}
-	for i, after := range slices.Sorted(maps.Keys(s.messages)) {
-		if after < hindmost || i >= maxShared {
-			delete(s.messages, after)
-		}
-	}
 }

@@ -38,7 +38,7 @@ func TestAReplicasUpkeepMayRunBeforeItsStrandHasOpened(t *testing.T) {
 		defer turns.Close()
 		d := &local.Device{
 			Device: member.Device{Self: ids.Device{1}, Network: offline{loop: turns}, Logger: slog.New(slog.DiscardHandler)},
-			Pool:   engine.NewPool(""), Donor: catchup.NewDonor(),
+			Pool:   engine.NewPool(""), Donor: catchup.NewDonor(turns),
 		}
 		defer d.Pool.Close()
 		defer d.Donor.Close()
