@@ -4,9 +4,17 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/commit/waits"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 )
+
+// clock notes the times of a job that has just committed.
+func (b *batch) clock(j *job, v *wire.Verdict) {
+	if j.committed && v.GetFailure() == nil {
+		b.timelines = append(b.timelines, waits.Timeline{Position: v.GetPosition(), From: j.from, Arrived: j.came, Began: j.began, Ran: time.Now()})
+	}
+}
 
 // account says in a batch's verdicts how long each transaction queued, and how long the commit took.
 // Devices hold back for the first, and not for the second, since sending less would not shorten it.
@@ -14,6 +22,12 @@ func (s *Sequencer) account(b *batch) {
 	var took time.Duration
 	if !b.cutAt.IsZero() {
 		took = time.Since(b.cutAt)
+	}
+	if len(b.timelines) > 0 && !b.cutAt.IsZero() {
+		s.Waits.Landed(s.Strand, b.cutAt, b.timelines, func(d ids.Device) string {
+			member, _, _ := s.Replica.State().Roster.Authority(d) // one that has just been removed has none
+			return member
+		})
 	}
 	commit := s.commitTime(took)
 	s.mu.Lock()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/commit/waits"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
@@ -71,6 +72,7 @@ type batch struct {
 	count       int
 	answerBytes int
 	results     wire.Results
+	timelines   []waits.Timeline
 	wakeUps     []roster.PushAddress
 	hurried     []string
 	// claims give back the memory of its large writes.

@@ -180,6 +180,9 @@ func (h *head) runNext() (bool, error) {
 		h.refuse(errExpired, j)
 		return true, nil
 	}
+	if j.began.IsZero() {
+		j.began = began
+	}
 	if j.tried != nil {
 		h.takeTime()
 	}
@@ -345,6 +348,7 @@ func (h *head) answer(j *job, verdict *wire.Verdict, err error) error {
 
 // hand puts a verdict with those that leave once the open batch has committed.
 func (h *head) hand(j *job, verdict *wire.Verdict) {
+	h.open.clock(j, verdict)
 	if j.label(verdict); j.chain != nil {
 		j.chain.add(j, verdict)
 	} else {

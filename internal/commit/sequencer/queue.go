@@ -39,6 +39,8 @@ type job struct {
 	// arrived is when it did, on the waiting clock, and swept says that it has been in the queue during a sweep.
 	arrived time.Duration
 	swept   bool
+	// came and began are when it arrived and first ran, by the real clock.
+	came, began time.Time
 	// cancelled says that its cancellation has arrived while it waited.
 	cancelled bool
 	// charged says that its bytes have been counted.

@@ -70,7 +70,7 @@ func (s *Sequencer) holdChain(member string, from ids.Device, m *wire.Submit) bo
 	}
 	c, size := &chain{from: from, member: member}, 0
 	for _, tx := range m.GetTransactions() {
-		j := &job{from: from, submit: m, tx: tx, chain: c}
+		j := &job{from: from, submit: m, tx: tx, chain: c, came: time.Now()}
 		c.jobs, size = append(c.jobs, j), size+j.size()
 	}
 	hold := s.rounds.Hold

@@ -20,6 +20,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/contention"
+	"github.com/strandline/strandline/internal/commit/waits"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
@@ -47,6 +48,7 @@ type Options struct {
 	Pool    *engine.Pool
 	Cores   *Cores
 	Intake  *Intake
+	Waits   *waits.Recorder
 	// NewTask makes a task of the node's loop. If it is nil no task does anything, so that a test can take their place.
 	NewTask func(run func()) *loop.Task
 	// Panicked is as in [task.Report], for the work that runs beside those tasks.
@@ -201,7 +203,7 @@ func (s *Sequencer) Submit(from ids.Device, m *wire.Submit) {
 			return
 		}
 		for _, tx := range m.GetTransactions() {
-			j := &job{from: from, submit: m, tx: tx}
+			j := &job{from: from, submit: m, tx: tx, came: time.Now()}
 			if err == nil {
 				err = s.admit(member, j)
 			}

@@ -117,7 +117,7 @@ func (n *Node) registerGauges(r prometheus.Registerer) {
 	})
 	gauge("unspent_seals", "Relays that may still hold a seal which a person's word has bypassed.", func() int64 { return int64(len(n.ExposedSeal())) })
 	if r != nil {
-		r.MustRegister(healthCollector{n})
+		r.MustRegister(healthCollector{n}, budgetCollector{n.device.Network.Loop()})
 	}
 	q := n.device.Quota
 	if q == nil {

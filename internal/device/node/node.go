@@ -26,6 +26,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/consensus"
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/commit/sequencer"
+	"github.com/strandline/strandline/internal/commit/waits"
 	"github.com/strandline/strandline/internal/device/placement"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/link"
@@ -243,6 +244,7 @@ func (n *Node) start() (err error) {
 	context.AfterFunc(n.ctx, d.MonitorVitals(&d.Device, func(work func()) { n.spawn(work) }))
 	d.Pool.RunLiveQueriesIn(func(ctx context.Context) (func(), error) { return d.Network.Loop().Turn(ctx, loop.Queries) })
 	d.Syncs = voting.NewSyncs(d.Network.Loop(), d.Disk)
+	d.Waits = waits.NewRecorder(n.config.Metrics, d.Self, d.Disk.LogSyncTook)
 	d.Frames = voting.NewFrames(d.Network, d.Witness)
 	d.OldSeats = map[uint64]bool{}
 	for id, s := range n.slots {

@@ -20,6 +20,11 @@ func strandDoctor(ctx context.Context, c call) (any, error) {
 	return jsonapi.Findings{Findings: list(c.strand.Doctor(ctx))}, nil
 }
 
+func slowCommits(ctx context.Context, c call) (any, error) {
+	commits, err := c.strand.Slow(ctx)
+	return jsonapi.SlowCommits{Commits: list(commits)}, err
+}
+
 func (s *Server) listStrands(ctx context.Context, _ call) (any, error) {
 	status, err := s.node.Status(ctx)
 	return jsonapi.Strands{Strands: list(status.Strands)}, err

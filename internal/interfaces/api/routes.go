@@ -47,6 +47,7 @@ func (s *Server) jsonRoutes() map[string]handler {
 		"GET" + strand:                 strandStatus,
 		forgetRoute:                    s.forget,
 		"GET" + strand + "/doctor":     strandDoctor,
+		"GET" + strand + "/slow":       slowCommits,
 		"POST" + strand + "/vouch":     vouchInStrand,
 		"POST" + strand + "/sql":       s.admitted(with(runSQL)),
 		"POST" + strand + "/expect":    expect,

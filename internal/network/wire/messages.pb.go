@@ -3958,6 +3958,7 @@ type Call struct {
 	//	*Call_PoolTable
 	//	*Call_SharedStrands
 	//	*Call_PoolWaits
+	//	*Call_Slow
 	Request isCall_Request `protobuf_oneof:"request"`
 	// As in Submit.
 	Form uint32 `protobuf:"varint,15,opt,name=form,proto3" json:"form,omitempty"`
@@ -4172,6 +4173,15 @@ func (x *Call) GetPoolWaits() uint64 {
 	return 0
 }
 
+func (x *Call) GetSlow() bool {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Slow); ok {
+			return x.Slow
+		}
+	}
+	return false
+}
+
 func (x *Call) GetForm() uint32 {
 	if x != nil {
 		return x.Form
@@ -4286,6 +4296,10 @@ type Call_PoolWaits struct {
 	PoolWaits uint64 `protobuf:"fixed64,92,opt,name=pool_waits,json=poolWaits,proto3,oneof"` // to a pool's host, which replies with its Waits. A keeper's that names its run vouches for that
 }
 
+type Call_Slow struct {
+	Slow bool `protobuf:"varint,140,opt,name=slow,proto3,oneof"` // which of the commits that you have led were slow? The body of the reply is a list of waits.Commit, as JSON
+}
+
 func (*Call_Pages) isCall_Request() {}
 
 func (*Call_RemoteRead) isCall_Request() {}
@@ -4319,6 +4333,8 @@ func (*Call_PoolTable) isCall_Request() {}
 func (*Call_SharedStrands) isCall_Request() {}
 
 func (*Call_PoolWaits) isCall_Request() {}
+
+func (*Call_Slow) isCall_Request() {}
 
 // Live says what a device has of its live queries. The body of the reply has each statement's result after its length,
 // which is 0 if the device has it.
@@ -5613,7 +5629,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1b\n" +
-	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xb2\a\n" +
+	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xc9\a\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -5638,7 +5654,8 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"pool_table\x18Z \x01(\fH\x00R\tpoolTable\x12'\n" +
 	"\x0eshared_strands\x18[ \x01(\fH\x00R\rsharedStrands\x12\x1f\n" +
 	"\n" +
-	"pool_waits\x18\\ \x01(\x06H\x00R\tpoolWaits\x12\x12\n" +
+	"pool_waits\x18\\ \x01(\x06H\x00R\tpoolWaits\x12\x15\n" +
+	"\x04slow\x18\x8c\x01 \x01(\bH\x00R\x04slow\x12\x12\n" +
 	"\x04form\x18\x0f \x01(\rR\x04form\x12\x18\n" +
 	"\ahistory\x18\x1f \x01(\x06R\ahistory\x124\n" +
 	"\awarrant\x18\t \x01(\v2\x1a.strandline.wire.SignatureR\awarrant\x12.\n" +
@@ -5919,6 +5936,7 @@ func file_strandline_wire_messages_proto_init() {
 		(*Call_PoolTable)(nil),
 		(*Call_SharedStrands)(nil),
 		(*Call_PoolWaits)(nil),
+		(*Call_Slow)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/consensus"
 	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/commit/vitals"
+	"github.com/strandline/strandline/internal/commit/waits"
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -24,6 +25,7 @@ type Shared struct {
 	Cores  *sequencer.Cores
 	Frames *Frames
 	Syncs  *Syncs
+	Waits  *waits.Recorder
 	// Memory and WakeUp are as in [sequencer.Options].
 	Memory int64
 	WakeUp func(ids.Strand, roster.PushAddress)

@@ -153,6 +153,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 	q := sequencer.New(sequencer.Options{
 		Strand: v.ID, Level: v.Device.Level, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores, Memory: v.shared.Memory, Intake: &v.shared.intake,
 		Self:        v.Device.Self,
+		Waits:       v.shared.Waits,
 		Panicked:    v.Panicked,
 		Propose:     func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
 		RosterAhead: v.alone.ahead.Store,

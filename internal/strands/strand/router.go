@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/commit/waits"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/feed"
@@ -37,6 +38,7 @@ type Router struct {
 	presence  *discovery.Presence
 	herald    *herald
 	histories *histories
+	waits     *waits.Recorder
 
 	surveyor surveyor
 
@@ -144,6 +146,9 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 			return nil, err
 		}
 		return r.queries.Step(ctx, from, step, promise)
+	}
+	if call.GetSlow() {
+		return r.serveSlow(from)
 	}
 	if call.GetRemovals() != 0 {
 		return r.serveRemovals(from, call)

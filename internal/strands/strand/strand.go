@@ -158,7 +158,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device, dormant Dormant) (_ *stewa
 	s.admission.joiner = s.admission.newJoiner(d)
 	s.router = &Router{
 		Strand: l, seat: s.seat, feed: s.feed, source: s.source, reader: s.reader, remote: s.remote, queries: s.queries,
-		contact: s.contact, arbiter: s.histories.arbiter, presence: s.circle.presence, herald: s.circle.herald, histories: s.histories,
+		contact: s.contact, arbiter: s.histories.arbiter, presence: s.circle.presence, herald: s.circle.herald, histories: s.histories, waits: d.Waits,
 	}
 	s.copyReport.lock = task.NewLongLock()
 	return &steward{

@@ -210,6 +210,7 @@ func (d *Troubled) Calls() (first, last map[string]func(context.Context) error) 
 		"Restore":            func(ctx c) error { return errOf(d.Restore(ctx, backup)) },
 		"Revoke":             func(ctx c) error { return errOf(d.Revoke(ctx, open.ID)) },
 		"Run":                func(ctx c) error { return errOf(d.Run(ctx, Statements(pay, balance))) },
+		"Slow":               func(ctx c) error { return errOf(d.Slow(ctx)) },
 		"Status":             func(ctx c) error { return errOf(d.Status(ctx)) },
 		"Update":             func(ctx c) error { return errOf(d.Update(ctx, write)) },
 		"WaitReady":          func(ctx c) error { return d.WaitReady(ctx, nil) },

@@ -87,6 +87,12 @@ func (s *Strand) Doctor(ctx context.Context) ([]strandline.Finding, error) {
 	return reply.Findings, err
 }
 
+// Slow lists recent slow commits.
+func (s *Strand) Slow(ctx context.Context) ([]strandline.SlowCommit, error) {
+	reply, err := call[jsonapi.SlowCommits](ctx, s.client, http.MethodGet, s.path+"/slow", nil)
+	return reply.Commits, err
+}
+
 // Members lists everyone who is or was a member. With no level, the node chooses as the root package does.
 func (s *Strand) Members(ctx context.Context, level Level) ([]strandline.Member, error) {
 	reply, err := call[jsonapi.Members](ctx, s.client, http.MethodGet, s.path+"/members?read="+string(level), nil)

@@ -215,6 +215,11 @@ type Hosts struct {
 	Pool string `json:"pool,omitempty"`
 }
 
+// SlowCommits lists those of a strand.
+type SlowCommits struct {
+	Commits []strandline.SlowCommit `json:"commits"`
+}
+
 // Findings is the doctor's report.
 type Findings struct {
 	Findings []strandline.Finding `json:"findings"`
