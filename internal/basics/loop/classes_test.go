@@ -117,3 +117,17 @@ func TestATurnThatIsGivenUpTakesNoCore(t *testing.T) {
 		}
 	})
 }
+
+func TestClosingWaitsForNoSpareTime(t *testing.T) {
+	withCores(t, 2, func(t *testing.T, l *Loop) {
+		for range 100 {
+			defer keepBusy(l, Feeds, time.Millisecond)()
+		}
+		began, ran := time.Now(), false
+		task := l.NewTask(func() { ran = true }).In(Feeds)
+		task.Kick()
+		if task.Close(); !ran || time.Since(began) > time.Millisecond {
+			t.Fatal("after", time.Since(began), "it has run:", ran)
+		}
+	})
+}

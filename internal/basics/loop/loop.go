@@ -303,3 +303,17 @@ func (q *queue) pop() *Task {
 	}
 	return t
 }
+
+func (q *queue) remove(t *Task) {
+	if q.first == t {
+		q.pop()
+		return
+	}
+	before := q.first
+	for before.next != t {
+		before = before.next
+	}
+	if before.next, t.next = t.next, nil; q.last == t {
+		q.last = before
+	}
+}

@@ -147,6 +147,15 @@ func (t *Task) Close() {
 	defer l.mu.Unlock()
 	t.closed = true
 	t.cancel()
+	if urgent := &l.classes[Consensus].queue; t.class != Consensus { // anything may be waiting for the caller
+		if now := l.now(); t.kicked && t.runner == nil {
+			t.queue.remove(t)
+			t.class = Consensus
+			urgent.push(t, now)
+			l.staff(now)
+		}
+		t.queue = urgent
+	}
 	for t.kicked || t.runner != nil {
 		l.ended.Wait()
 	}

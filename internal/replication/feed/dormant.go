@@ -26,7 +26,9 @@ func (s *Source) Idle() bool {
 			return false
 		}
 	}
-	return true
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.requests) == 0
 }
 
 // Fold takes the subscribers from an idle source, which would turn them away as it closed. It returns nil if there are none.
@@ -43,6 +45,6 @@ func (s *Source) Fold() (d *Dormant) {
 func (s *Source) Resume(d *Dormant) {
 	if d != nil {
 		s.subscribers, s.born, s.phases, s.awaited = d.subscribers, d.born, d.phases, d.awaited
-		s.subscribed, s.roster = true, s.Replica.State().Roster
+		s.subscribed, s.roster, s.due = true, s.Replica.State().Roster, times{d.born, d.born}
 	}
 }
