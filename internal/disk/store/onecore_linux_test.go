@@ -24,7 +24,8 @@ func TestASyncOnOneCoreReportsItsOutcome(t *testing.T) {
 	}
 }
 
-// BenchmarkWorkBesideSyncs times steps of 100 µs, while a file is synced every 5 ms. Run it with -cpu 1, on a real disk.
+// BenchmarkWorkBesideSyncs times steps of 100 µs on every core, while a file is synced with pauses of 1 ms.
+// Run it on a real disk, confined to one or two cores.
 func BenchmarkWorkBesideSyncs(b *testing.B) {
 	for name, fs := range map[string]vfs.FS{"keeping": vfs.Default, "yielding": realDisk} {
 		b.Run(name, func(b *testing.B) {
@@ -40,18 +41,20 @@ func BenchmarkWorkBesideSyncs(b *testing.B) {
 					select {
 					case <-stop:
 						return
-					case <-time.After(5 * time.Millisecond):
+					case <-time.After(time.Millisecond):
 						if _, err := file.WriteAt(make([]byte, 4096), 0); errors.Join(err, file.SyncData()) != nil {
 							b.Error("a write failed")
 						}
 					}
 				}
 			}()
-			for b.Loop() {
-				for began := time.Now(); time.Since(began) < 100*time.Microsecond; {
+			b.RunParallel(func(steps *testing.PB) {
+				for steps.Next() {
+					for began := time.Now(); time.Since(began) < 100*time.Microsecond; {
+					}
+					runtime.Gosched()
 				}
-				runtime.Gosched()
-			}
+			})
 		})
 	}
 }
