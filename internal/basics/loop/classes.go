@@ -13,7 +13,7 @@ type Class uint8
 const (
 	// Consensus is whatever has begun and must be finished: messages, the log, commits and their verdicts.
 	Consensus Class = iota
-	// Arrivals answers the probes with which devices begin. An early answer is cheap, above all if it is a refusal.
+	// Arrivals answers the handshakes and probes with which devices begin. An early answer is cheap, above all if it is a refusal.
 	Arrivals
 	// Payments runs transactions, and feeds the readers whose transactions may be waiting.
 	Payments
@@ -36,7 +36,7 @@ func (c Class) String() string { return classNames[c] }
 func (c Class) isSpare() bool { return c >= Feeds }
 
 // floorParts says what a class gets however busy those before it are: one part in so many of a core.
-var floorParts = [classCount]int64{Arrivals: 32, Payments: 8, Feeds: 16, Queries: 32, Copies: 32, Checkpoints: 32}
+var floorParts = [classCount]int64{Arrivals: 16, Payments: 8, Feeds: 16, Queries: 32, Copies: 32, Checkpoints: 32}
 
 const (
 	// A class claims its floor only once it has been passed over for so long.
@@ -112,6 +112,7 @@ func (l *Loop) Usage() []Usage {
 
 // Turn is how work with a goroutine of its own gets its time. It waits until a class has a core, which the caller keeps until it
 // calls done: after a few milliseconds of work, and before it waits for anything. No task may call it.
+// done may be called again, and after an error.
 func (l *Loop) Turn(ctx context.Context, c Class) (done func(), err error) {
 	t := &Task{loop: l, queue: &l.classes[c].queue, class: c, due: never, granted: make(chan struct{})}
 	t.Kick()
@@ -130,7 +131,7 @@ func (l *Loop) Turn(ctx context.Context, c Class) (done func(), err error) {
 		return done, nil
 	case <-ctx.Done():
 		done()
-		return nil, context.Cause(ctx)
+		return done, context.Cause(ctx)
 	}
 }
 

@@ -132,13 +132,6 @@ func (l *Loop) Detach(strand ids.Strand) {
 	}
 }
 
-// AwaitTurn returns once every task that was waiting has begun its step. No task may call it.
-func (l *Loop) AwaitTurn() {
-	come := make(chan struct{})
-	l.NewTask(func() { close(come) }).Kick()
-	<-come
-}
-
 // Close waits for the run in progress, and for one that Kick has asked for. There are no more after it returns.
 // The task itself must not call it.
 func (t *Task) Close() {

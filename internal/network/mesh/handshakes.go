@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/hop"
 	"github.com/strandline/strandline/internal/network/letter"
@@ -22,11 +23,8 @@ const (
 	strangerCallBurst      = 4000
 	// A call that has waited callWait is turned away. Its caller repeats it about as often.
 	callWait = timing.MaxResendGap
-	// callsPerTurn are answered before the loop gets its turn. Each brings work for the loop, and on one core
-	// a crowd's handshakes would leave no time for that.
+	// callsPerTurn are answered in each of the turns that the loop gives to arrivals.
 	callsPerTurn = 4
-	// Where turns are long that would be far too few, so calls also get a part of the time that they have waited for one.
-	turnParts = 4
 )
 
 // job is public-key work, which runs without the lock. What it returns runs under it.
@@ -77,7 +75,8 @@ func (m *Mesh) work(a *awake) {
 	h := &m.calls
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	var shareEnds time.Time
+	endTurn := func() {}
+	defer func() { endTurn() }()
 	for done := 1; len(h.own)+len(h.incoming) > 0; done++ {
 		j := h.next()
 		m.mu.Unlock()
@@ -89,11 +88,10 @@ func (m *Mesh) work(a *awake) {
 			m.deliver()
 			m.kick()
 		}
-		if done%callsPerTurn == 0 && len(h.incoming) > 0 && !time.Now().Before(shareEnds) {
+		if done%callsPerTurn == 0 && len(h.incoming) > 0 {
 			m.mu.Unlock()
-			began := time.Now()
-			m.loop.AwaitTurn()
-			shareEnds = time.Now().Add(time.Since(began) / turnParts)
+			endTurn()
+			endTurn, _ = m.loop.Turn(a.ctx, loop.Arrivals) // if that has ended, the line is being emptied
 			m.mu.Lock()
 		}
 	}
