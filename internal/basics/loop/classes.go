@@ -36,7 +36,7 @@ func (c Class) String() string { return classNames[c] }
 func (c Class) isSpare() bool { return c >= Feeds }
 
 // floorParts says what a class gets however busy those before it are: one part in so many of a core.
-var floorParts = [classCount]int64{Arrivals: 16, Payments: 8, Feeds: 16, Queries: 32, Copies: 32, Checkpoints: 32}
+var floorParts = [classCount]int64{Arrivals: 8, Payments: 8, Feeds: 16, Queries: 32, Copies: 32, Checkpoints: 32}
 
 const (
 	// A class claims its floor only once it has been passed over for so long.

@@ -23,7 +23,7 @@ func (s *Sequencer) account(b *batch) {
 	if !b.cutAt.IsZero() {
 		took = time.Since(b.cutAt)
 	}
-	if len(b.timelines) > 0 && !b.cutAt.IsZero() {
+	if s.Waits != nil && len(b.timelines) > 0 && !b.cutAt.IsZero() {
 		s.Waits.Landed(s.Strand, b.cutAt, b.timelines, func(d ids.Device) string {
 			member, _, _ := s.Replica.State().Roster.Authority(d) // one that has just been removed has none
 			return member

@@ -48,7 +48,8 @@ type Options struct {
 	Pool    *engine.Pool
 	Cores   *Cores
 	Intake  *Intake
-	Waits   *waits.Recorder
+	// Waits may be nil.
+	Waits *waits.Recorder
 	// NewTask makes a task of the node's loop. If it is nil no task does anything, so that a test can take their place.
 	NewTask func(run func()) *loop.Task
 	// Panicked is as in [task.Report], for the work that runs beside those tasks.

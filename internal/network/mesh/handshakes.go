@@ -23,8 +23,8 @@ const (
 	strangerCallBurst      = 4000
 	// A call that has waited callWait is turned away. Its caller repeats it about as often.
 	callWait = timing.MaxResendGap
-	// callsPerTurn are answered in each of the turns that the loop gives to arrivals.
-	callsPerTurn = 4
+	// Calls are answered for callTurn in each of the turns that the loop gives to arrivals.
+	callTurn = 2 * time.Millisecond
 )
 
 // job is public-key work, which runs without the lock. What it returns runs under it.
@@ -77,7 +77,7 @@ func (m *Mesh) work(a *awake) {
 	defer m.mu.Unlock()
 	endTurn := func() {}
 	defer func() { endTurn() }()
-	for done := 1; len(h.own)+len(h.incoming) > 0; done++ {
+	for began := time.Now(); len(h.own)+len(h.incoming) > 0; {
 		j := h.next()
 		m.mu.Unlock()
 		then := j()
@@ -88,10 +88,11 @@ func (m *Mesh) work(a *awake) {
 			m.deliver()
 			m.kick()
 		}
-		if done%callsPerTurn == 0 && len(h.incoming) > 0 {
+		if len(h.incoming) > 0 && time.Since(began) >= callTurn {
 			m.mu.Unlock()
 			endTurn()
 			endTurn, _ = m.loop.Turn(a.ctx, loop.Arrivals) // if that has ended, the line is being emptied
+			began = time.Now()
 			m.mu.Lock()
 		}
 	}
