@@ -16,7 +16,7 @@ import (
 const (
 	// Slow is the time at the leader from which a commit is kept.
 	Slow = timing.QueueTarget
-	// The latest Kept are, for each of the keptStrands that had one last.
+	// Kept is how many are, for each of the keptStrands that had one last.
 	Kept, keptStrands = 32, 512
 )
 
