@@ -649,6 +649,7 @@ That reader also judged the forms that earlier second readers had written in pla
 | `TestSpentKeysLoseTheirResultsThoughNoNewKeyFollows` was expected to fail. It now demands that the results stay while the key is live, and go at an unkeyed write an hour later, where it had waited three. It no longer forgets the key, which `TestForgettingGivesBackTheRoomOfAnIdleStrandsKeys` does | Not yet read |
 | `TestARecoveryNamesTheOutlinesThatWouldNotTellItOfRemovals` showed a removed admin let back in. As `TestARecoveryStopsForAnOutlineThatWithholdsARemoval` it demands a refusal on the same set-up, and then the same warning once the admin has answered | Not yet read |
 | `TestAMemberThatSharesARelayWithAMajorityCommits` vouches for an only voter only if that has also lost power. Its seeds, steps and limits are unchanged, and all pass | Not yet read |
+| The plant `lost-commit-places-a-backlog` is fitted to the new placing. Seed 12 still catches it, but as a write that ran twice, which it now demands in place of a standing payment that is called rejected | Not yet read |
 
 ### Seals
 

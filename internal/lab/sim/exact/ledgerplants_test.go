@@ -34,7 +34,7 @@ var ledgerPlants = map[string]struct {
 	"fast-clock-dates-a-write":         {"a write ran twice", []edit{{ledgerDir + "place.go", placing, placing + "if tx.GetWaitedMs() != 0" + isRecent}}},
 	"paused-machine-dates-a-write":     {"a write ran twice", []edit{{ledgerDir + "place.go", placing, placing + "if tx.GetQueuedMs() != 0 && tx.GetWaitedMs() == 0" + isRecent}}},
 	"own-commit-places-a-backlog":      {"a write ran twice", []edit{{ledgerDir + "place.go", "min(known, q.NextMadeAfter)", "known"}}},
-	"lost-commit-places-a-backlog":     {"a payment that stands is called rejected", []edit{{ledgerDir + "place.go", "max(q.LatestCommit, q.Forked)", "q.LatestCommit"}}},
+	"lost-commit-places-a-backlog":     {"a write ran twice", []edit{{ledgerDir + "place.go", "max(q.LatestCommit, q.Forked)", "q.LatestCommit"}}},
 	"upgrade-is-no-forgetting":         {"a write ran twice", []edit{{ledgerDir + "upgrade.go", "now.Sub(r.Founded()) < life", "true"}}},
 	"expired-key-swallows-a-write":     {"an old commit swallowed a new write", []edit{{ledgerDir + "ledger.go", " || row.Expiry <= f.Now.Unix()", ""}}},
 	"keys-free-themselves":             {"a write ran twice", []edit{{ledgerDir + "book.go", "time.Unix(t.Forgettings.Horizon().SpentBy, 0)", "t.Now"}}},
