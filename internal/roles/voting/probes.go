@@ -3,6 +3,7 @@ package voting
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ const (
 )
 
 type asker struct {
+	from    ids.Device
 	probe   *wire.Probe
 	history uint64
 	at      time.Time
@@ -29,7 +31,7 @@ type asker struct {
 
 // ReceiveProbe answers a probe from a device on the given history, and readies the group for what that device needs.
 func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
-	a := asker{probe: p, history: history}
+	a := asker{from: from, probe: p, history: history}
 	a.turnedAway = p.GetWriting() && p.GetNeed() == wire.Probe_EXPECTANT && s.sequencer.Load() != nil && s.shared.intake.Crowded()
 	if v := s.voter.Load(); v != nil && p.GetNeed() != wire.Probe_CURIOUS && !a.turnedAway {
 		switch {
@@ -49,7 +51,7 @@ func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
 			v.group.Announce() // the reader may be a follower, or fed by one
 		}
 		if q := s.sequencer.Load(); q == nil || !v.group.Status().Leading {
-			s.askers.note(from, a)
+			s.askers.note(a)
 		} else if p.GetWriting() {
 			defer q.Warm()
 		}
@@ -57,7 +59,7 @@ func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
 		v.group.Recall()
 	} else {
 		if p.GetNeed() != wire.Probe_CURIOUS && s.isOnlyVoter() && s.IsStorage(s.Device.Self) {
-			s.askers.note(from, a)
+			s.askers.note(a)
 		}
 		s.reclaimSoon()
 	}
@@ -66,33 +68,34 @@ func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
 
 // askers are the devices that wait for the end of an election, or for this node to look for a clone. The zero value is empty.
 type askers struct {
-	mu      sync.Mutex
-	waiting map[ids.Device]asker
+	mu sync.Mutex
+	// waiting has the oldest first. Every probe that a follower gets is noted, so it must not outlast the probe.
+	waiting []asker
 }
 
-func (w *askers) note(from ids.Device, a asker) {
+func (a asker) isLive() bool { return time.Since(a.at) < courier.ProbeLife }
+
+func (w *askers) note(a asker) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.waiting == nil || len(w.waiting) >= maxAskers {
-		w.waiting = map[ids.Device]asker{} // any that are dropped probe again
-	}
 	a.at = time.Now()
-	w.waiting[from] = a
+	for len(w.waiting) >= maxAskers || len(w.waiting) > 0 && !w.waiting[0].isLive() { // any that are dropped probe again
+		w.waiting[0], w.waiting = asker{}, w.waiting[1:]
+	}
+	if i := slices.IndexFunc(w.waiting, func(other asker) bool { return other.from == a.from }); i >= 0 {
+		w.waiting = slices.Delete(w.waiting, i, i+1)
+	}
+	w.waiting = append(w.waiting, a)
 }
 
 // anyLive reports whether some device may still be waiting.
 func (w *askers) anyLive() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, a := range w.waiting {
-		if time.Since(a.at) < courier.ProbeLife {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(w.waiting, asker.isLive)
 }
 
-func (w *askers) take() map[ids.Device]asker {
+func (w *askers) take() []asker {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	taken := w.waiting
@@ -101,9 +104,9 @@ func (w *askers) take() map[ids.Device]asker {
 }
 
 func (s *Seat) answerAskers() {
-	for d, a := range s.askers.take() {
-		if time.Since(a.at) < courier.ProbeLife {
-			s.answerProbe(d, a)
+	for _, a := range s.askers.take() {
+		if a.isLive() {
+			s.answerProbe(a.from, a)
 		}
 	}
 }
@@ -112,7 +115,7 @@ func (s *Seat) answerAskers() {
 // those of one moment after the probe came: see package courier.
 func (s *Seat) answerProbe(to ids.Device, a asker) {
 	if a.probe.GetReading() && s.Occupied() && !s.Device.Witness.Alert() {
-		s.askers.note(to, a)
+		s.askers.note(a)
 		if !s.waking.Swap(true) {
 			s.Go(func() {
 				s.Device.Witness.AwaitAlert()

@@ -109,9 +109,21 @@ func (t *Devices) update(id ids.Device, change func(*Device)) {
 	t.Put(d)
 }
 
-func (d *Device) unpack(row fields) {
-	flags := row.number()
+// findFlags is Find for a caller that needs only the four flags, as a feed does of every subscriber.
+func (t Devices) findFlags(id ids.Device, d *Device) (found bool) {
+	row, found := t.rows.find(string(id[:]))
+	if found {
+		d.unpackFlags(row[0])
+	}
+	return found
+}
+
+func (d *Device) unpackFlags(flags byte) {
 	d.Storage, d.Removed, d.Host, d.NoCopy = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
+}
+
+func (d *Device) unpack(row fields) {
+	d.unpackFlags(byte(row.number()))
 	d.Seat, d.Since, d.LogFrom = row.number(), row.number(), row.number()
 	d.Drops, d.era, d.Joined = int64(row.number()), int64(row.number()), time.Unix(int64(row.number()), 0).UTC()
 	d.Member, d.Name, d.AddedBy, d.Alias = row.text(), row.text(), row.text(), row.text()

@@ -32,7 +32,7 @@ func TestRowsAreAMapWhoseCopiesNeverChange(t *testing.T) {
 		var table, earlier, sorted rows
 		var earlierModel map[string]string
 		for step := range 400 {
-			key, value := strconv.Itoa(random.IntN(300)), string(make([]byte, random.IntN(200)))
+			key, value := strconv.Itoa(random.IntN(300)+int(seed%2)*100_000), string(make([]byte, random.IntN(200)))
 			want, wanted := model[key]
 			if got, found := table.find(key); found != wanted || got != want {
 				t.Fatalf("seed %d: %s has %d bytes (%v), and not %d", seed, key, len(got), found, len(want))

@@ -12,13 +12,13 @@ import (
 // A host holds a roster for every strand. As maps of structs, their rows were eight objects for each member, which every
 // collection had to follow. So they are packed in blocks that hold no pointers.
 
-// rowsPerBlock is the mean. A lookup reads half a block, and a change copies one.
+// rowsPerBlock is the mean. A lookup reads one block's list of them, and a change copies the block.
 const rowsPerBlock = 16
 
 // rows is an ordered map of strings. A copy is cheap, and is not affected by changes to the original.
 type rows struct {
-	// Each block is a run of keys and values, as fields. Neither a block nor this list ever changes.
-	blocks []string
+	// Neither a block nor this list ever changes.
+	blocks []block
 	count  int
 }
 
@@ -28,62 +28,60 @@ var blockSeed = maphash.MakeSeed()
 // The seed keeps members from choosing keys that all fall in one block.
 func beginsBlock(key string) bool { return maphash.String(blockSeed, key)%rowsPerBlock == 0 }
 
-// locate returns the block that has a key or would have it, and where in that its row is or would be. There must be a block.
-func (t rows) locate(key string) (block, from, to int, value string) {
-	block = sort.Search(len(t.blocks)-1, func(i int) bool {
-		next := fields(t.blocks[i+1])
-		return next.text() > key
+// blockFor returns the place of the block that has a key or would have it. There must be one.
+func (t rows) blockFor(key string) int {
+	tag := tagOf(key)
+	return sort.Search(len(t.blocks)-1, func(i int) bool {
+		next := t.blocks[i+1]
+		return next.tag(0) > tag || next.tag(0) == tag && next.row(0).key > key
 	})
-	all := t.blocks[block]
-	for rest := fields(all); rest != ""; from = to {
-		found := rest.text()
-		if value, to = rest.text(), len(all)-len(rest); found == key {
-			return block, from, to, value
-		} else if found > key {
-			break
-		}
-	}
-	return block, from, from, ""
 }
 
 func (t rows) find(key string) (value string, found bool) {
 	if t.count == 0 {
 		return "", false
 	}
-	_, from, to, value := t.locate(key)
-	return value, to > from
+	b, tag := t.blocks[t.blockFor(key)], tagOf(key)
+	for i := range b.len() {
+		if b.tag(i) == tag {
+			if r := b.row(i); r.key == key {
+				return r.value, true
+			}
+		}
+	}
+	return "", false
 }
 
 func (t *rows) put(key string, value []byte) {
-	row := string(appendField(appendField(nil, key), value))
-	if t.count == 0 {
-		t.blocks, t.count = []string{row}, 1
+	var before, after []block
+	list := make([]pair, 0, 2*rowsPerBlock)
+	if t.count > 0 {
+		at := t.blockFor(key)
+		before, after = t.blocks[:at], t.blocks[at+1:]
+		for i := range t.blocks[at].len() {
+			list = append(list, t.blocks[at].row(i))
+		}
+	}
+	at, found := slices.BinarySearchFunc(list, key, func(r pair, key string) int { return strings.Compare(r.key, key) })
+	if !found {
+		list, t.count = slices.Insert(list, at, pair{key: key}), t.count+1
+	} else if list[at].value == string(value) {
 		return
 	}
-	block, from, to, _ := t.locate(key)
-	before, after := t.blocks[block][:from], t.blocks[block][to:]
-	if t.blocks[block][from:to] == row {
-		return
-	} else if from == to {
-		t.count++
+	list[at].value = string(value)
+	// A new least key may stand before one that would have begun a block.
+	if at = max(at, 1); at < len(list) && beginsBlock(list[at].key) {
+		t.blocks = slices.Concat(before, []block{newBlock(list[:at]), newBlock(list[at:])}, after)
+	} else {
+		t.blocks = slices.Concat(before, []block{newBlock(list)}, after)
 	}
-	var parts []string
-	switch first := fields(after); {
-	case before != "" && beginsBlock(key):
-		parts = []string{strings.Clone(before), row + after}
-	case from == to && before == "" && beginsBlock(first.text()): // a new least key
-		parts = []string{row, after}
-	default:
-		parts = []string{before + row + after}
-	}
-	t.blocks = slices.Concat(t.blocks[:block], parts, t.blocks[block+1:])
 }
 
 // all visits the rows in order, as they were when it began.
 func (t rows) all(visit func(key, value string) bool) {
-	for _, block := range t.blocks {
-		for rest := fields(block); rest != ""; {
-			if !visit(rest.text(), rest.text()) {
+	for _, b := range t.blocks {
+		for i := range b.len() {
+			if r := b.row(i); !visit(r.key, r.value) {
 				return
 			}
 		}
@@ -93,6 +91,39 @@ func (t rows) all(visit func(key, value string) bool) {
 // same reports whether neither has changed since one was copied from the other.
 func (t rows) same(other rows) bool {
 	return unsafe.SliceData(t.blocks) == unsafe.SliceData(other.blocks)
+}
+
+// block is some rows in order. It begins with two words for each, its tag and where it is, so that a lookup touches no
+// other row. Each row is two fields.
+type block string
+
+const entryBytes = 8
+
+type pair struct{ key, value string }
+
+// tagOf returns a key's first bytes. A lower tag means a lower key.
+func tagOf(key string) uint32 {
+	var first [4]byte
+	copy(first[:], key)
+	return binary.BigEndian.Uint32(first[:])
+}
+
+func newBlock(list []pair) block {
+	b := make([]byte, entryBytes*len(list), 256*len(list))
+	for i, r := range list {
+		binary.BigEndian.PutUint64(b[entryBytes*i:], uint64(tagOf(r.key))<<32|uint64(len(b)))
+		b = appendField(appendField(b, r.key), r.value)
+	}
+	return block(b)
+}
+
+func (b block) word(at int) uint32 { return binary.BigEndian.Uint32([]byte(b[at : at+4])) }
+func (b block) len() int           { return int(b.word(4)) / entryBytes }
+func (b block) tag(i int) uint32   { return b.word(entryBytes * i) }
+
+func (b block) row(i int) pair {
+	rest := fields(b[b.word(entryBytes*i+4):])
+	return pair{rest.text(), rest.text()}
 }
 
 // fields is the rest of a row that is being read. What is read shares its memory.

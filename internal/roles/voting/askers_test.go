@@ -1,0 +1,24 @@
+package voting
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/commit/courier"
+)
+
+func TestAFollowerRemembersOnlyThoseWhoMayStillBeAsking(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var w askers
+		for member := range byte(100) {
+			time.Sleep(courier.ProbeLife / 2)
+			w.note(asker{from: ids.Device{member}})
+			w.note(asker{from: ids.Device{member}})
+		}
+		if kept := w.take(); len(kept) != 2 || kept[1].from != (ids.Device{99}) {
+			t.Errorf("it keeps %v", kept)
+		}
+	})
+}
