@@ -111,7 +111,7 @@ const tolerableClockError = time.Minute
 // Then it looks at what the attempt left behind. absentFellows, unless nil, spares a guest the wait for its voters.
 func (s *Strand) examine(ctx context.Context, wake bool, absentFellows func() node.Absences) []Finding {
 	var err error
-	began, isGuest := time.Now(), s.owner.node().IsGuest(s.strand().Strand)
+	began, isGuest := time.Now(), s.owner.node().Host().IsGuest(s.strand().Strand)
 	if wake {
 		err = s.confirm(ctx, options{})
 	}

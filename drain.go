@@ -24,12 +24,12 @@ type Drain struct {
 // Draining reports on a drain of this host, which must be in a pool.
 func (n *Node) Draining() (Drain, error) {
 	inner := n.node()
-	p, _, err := inner.Tender().Pool()
+	p, _, err := inner.Host().Tender().Pool()
 	if err != nil {
 		return Drain{}, err
 	}
-	remaining, unpooled := inner.SortGuests(p.ID)
-	return Drain{Draining: p.Host(inner.Device()).Draining, Remaining: remaining, Unpooled: append([]string{}, unpooled...), Stuck: inner.StuckGuests()}, nil
+	remaining, unpooled := inner.Host().SortGuests(p.ID)
+	return Drain{Draining: p.Host(inner.Device()).Draining, Remaining: remaining, Unpooled: append([]string{}, unpooled...), Stuck: inner.Host().StuckGuests()}, nil
 }
 
 // Drain has this host's pool move its guests to other hosts. Each is deleted here once three others vote in it.
@@ -41,7 +41,7 @@ func (n *Node) CancelDrain(ctx context.Context) (Drain, error) { return n.setDra
 
 func (n *Node) setDraining(ctx context.Context, draining bool) (Drain, error) {
 	inner := n.node()
-	_, own, err := inner.Tender().Pool()
+	_, own, err := inner.Host().Tender().Pool()
 	if err != nil {
 		return Drain{}, err
 	}
@@ -62,7 +62,7 @@ func (n *Node) setDraining(ctx context.Context, draining bool) (Drain, error) {
 		return Drain{}, err
 	}
 	d.Draining = draining
-	d.Remaining, _ = inner.SortGuests(p.ID) // it may have been given more until then
+	d.Remaining, _ = inner.Host().SortGuests(p.ID) // it may have been given more until then
 	return d, nil
 }
 
@@ -72,7 +72,7 @@ func (n *Node) stuckFindings(found []Finding) []Finding {
 	for _, f := range found {
 		stopped[f.Strand] = stopped[f.Strand] || f.stopped
 	}
-	return convert(slices.DeleteFunc(n.node().StuckGuests(), func(name string) bool { return stopped[name] }), func(name string) Finding {
+	return convert(slices.DeleteFunc(n.node().Host().StuckGuests(), func(name string) bool { return stopped[name] }), func(name string) Finding {
 		return Finding{
 			Strand: name, Severity: Warning, Summary: "The strand needs another of the pool's hosts, and none can take it.",
 			Advice: "Have the pool's keeper add a host. The others are in trouble, full or draining, have barred it, or are kept out by its admin.",

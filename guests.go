@@ -57,11 +57,11 @@ func (n *Node) Guests(ctx context.Context) (Guests, error) {
 	var polls sync.WaitGroup
 	listed := eachStrand(n, func(s *Strand) *Guest {
 		part := s.strand().Strand
-		if !inner.IsGuest(part) {
+		if !inner.Host().IsGuest(part) {
 			return nil
 		}
 		g := &Guest{Strand: s.Name(), ID: s.ID(), Bytes: part.Status().Bytes, Removed: part.Removed() || part.Orphaned()}
-		if creator := inner.Creator(part); !creator.IsZero() {
+		if creator := inner.Host().Creator(part); !creator.IsZero() {
 			g.Creator = creator.String()
 		}
 		turn, done := context.WithTimeout(ctx, pollTurn)
@@ -80,8 +80,8 @@ func (n *Node) Guests(ctx context.Context) (Guests, error) {
 			guests = append(guests, *g)
 		}
 	}
-	limits, usage := inner.HostUsage()
-	barred, err := inner.Barred()
+	limits, usage := inner.Host().HostUsage()
+	barred, err := inner.Host().Barred()
 	return Guests{
 		Guests: guests, Quota: HostQuota(limits), Bytes: usage.Bytes, Barred: append([]string{}, barred...),
 	}, err
@@ -124,11 +124,11 @@ func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]E
 	var barred []string // before this call
 	bar := func() error {
 		before, err := onDisk(ctx, inner, true, func() ([]string, error) {
-			before, err := inner.Barred()
+			before, err := inner.Host().Barred()
 			if err != nil {
 				return nil, err
 			}
-			return before, inner.Bar(creator[:], true)
+			return before, inner.Host().Bar(creator[:], true)
 		})
 		barred = before
 		return err
@@ -177,20 +177,20 @@ func (n *Node) evictGuests(ctx context.Context, named ids.Strand, creator ids.De
 			unopened = append(unopened, outcome{err: failure.New(ErrForbidden, "%q (%s) was not deleted: that device may have brought it, "+
 				"but it can't be opened, and this host has no record of who did", u.Name, u.ID)})
 		} else if u.ID == named || !creator.IsZero() && u.Creator == creator {
-			err := changeOnDisk(ctx, inner, false, func() error { return inner.EvictUnopened(u, force) })
+			err := changeOnDisk(ctx, inner, false, func() error { return inner.Host().EvictUnopened(u, force) })
 			unopened = append(unopened, outcome{[]Eviction{{Strand: u.Name, ID: u.ID.String()}}, err})
 		}
 	}
 	for _, o := range slices.Concat(unopened, eachStrand(n, func(s *Strand) outcome {
 		part := s.strand().Strand
-		if !creator.IsZero() && inner.MayHaveBrought(creator, part) {
+		if !creator.IsZero() && inner.Host().MayHaveBrought(creator, part) {
 			return outcome{err: failure.New(ErrForbidden, "%q (%s) was not deleted: that device may have brought it, "+
 				"but this host has no record of who did. Evict it by its name or id", s.Name(), s.ID())}
 		}
-		if part.ID() != named && (creator.IsZero() || inner.Creator(part) != creator) {
+		if part.ID() != named && (creator.IsZero() || inner.Host().Creator(part) != creator) {
 			return outcome{}
 		}
-		told, err := onDisk(ctx, inner, false, func() (bool, error) { return inner.Evict(ctx, part, force) })
+		told, err := onDisk(ctx, inner, false, func() (bool, error) { return inner.Host().Evict(ctx, part, force) })
 		return outcome{[]Eviction{{Strand: s.Name(), ID: s.ID(), Told: told, SavedCopy: part.Membership().GetAbandonedCopy()}}, err}
 	})) {
 		if o.err != nil {
@@ -225,7 +225,7 @@ func partlyEvicted(evicted []Eviction, failures []error, wasBarred bool) error {
 // Unbar lets an evicted strand or creator use this host again, given its id.
 func (n *Node) Unbar(id string) error {
 	id = strings.TrimSpace(id)
-	barred, err := n.node().Barred()
+	barred, err := n.node().Host().Barred()
 	if err != nil {
 		return err
 	}
@@ -234,7 +234,7 @@ func (n *Node) Unbar(id string) error {
 		return failure.New(ErrNotFound, "this host has barred nothing with the id %.64q", id)
 	}
 	inner := n.node()
-	return changeOnDisk(context.Background(), inner, true, func() error { return inner.Bar(raw, false) })
+	return changeOnDisk(context.Background(), inner, true, func() error { return inner.Host().Bar(raw, false) })
 }
 
 // RenewHostAddress gives the host a new address, and returns it. The old one can bring no more strands. Guests stay.
@@ -245,10 +245,10 @@ func (n *Node) RenewHostAddress() (string, error) {
 		return "", failure.New(ErrInvalid, "this node is not a host")
 	}
 	inner := n.node()
-	if err := changeOnDisk(context.Background(), inner, true, inner.RenewHostAddress); err != nil {
+	if err := changeOnDisk(context.Background(), inner, true, inner.Host().RenewHostAddress); err != nil {
 		return "", err
 	}
-	if err := inner.AwaitAddressFiled(); err != nil {
+	if err := inner.Host().AwaitAddressFiled(); err != nil {
 		return "", err
 	}
 	return n.HostAddress(), nil

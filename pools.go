@@ -71,7 +71,7 @@ func (n *Node) JoinPool(ctx context.Context, link string, o JoinPoolOptions) (*P
 	if err := cmp.Or(err, roster.CheckName(o.Site)); err != nil {
 		return nil, err
 	}
-	tender := n.node().Tender()
+	tender := n.node().Host().Tender()
 	if tender == nil {
 		return nil, failure.New(ErrInvalid, "only a host can join a pool: start this node with --host. The link has not been used")
 	}

@@ -32,7 +32,7 @@ func TestARepairAsksEveryHostAndCommitsNothingWhileAllRefuse(t *testing.T) {
 		if findings := fmt.Sprint(leaving.Doctor(w.Context())); !strings.Contains(findings, "none can take it") {
 			w.Error("the doctor finds", findings)
 		}
-		p, _, _ := node.Unwrap(leaving.Node).Tender().Pool()
+		p, _, _ := node.Unwrap(leaving.Node).Host().Tender().Pool()
 		ranked := p.Next(must(node.Unwrap(leaving.Node).Strand("s0")).AsGuest(), [32]byte{}).Appoint
 		last := w.hosts[slices.IndexFunc(w.hosts, func(m *machine) bool { return m.id == ranked[4].String() })]
 		w.is(last.Unbar(admin.id), nil)

@@ -40,7 +40,7 @@ var faults = []struct {
 	}},
 	{"refusing while another dies", func(w *troubled, m *machine) func() {
 		creator, other := node.Unwrap(w.admin.Node).Device(), w.hosts[(slices.Index(w.hosts, m)+1)%len(w.hosts)]
-		w.is(node.Unwrap(m.Node).Bar(creator[:], true), nil)
+		w.is(node.Unwrap(m.Node).Host().Bar(creator[:], true), nil)
 		other.stop()
 		return func() { other.start(); w.is(m.Unbar(w.admin.id), nil) }
 	}},
@@ -121,7 +121,7 @@ func (w *troubled) checkRules() {
 				w.Errorf("%v has %+v", m.ip, g)
 			}
 		}
-		if _, usage := node.Unwrap(m.Node).HostUsage(); usage.Strands != len(m.guests())+1 {
+		if _, usage := node.Unwrap(m.Node).Host().HostUsage(); usage.Strands != len(m.guests())+1 {
 			w.Error(m.ip, "counts", usage.Strands, "strands, and has the pool's and", m.guests())
 		}
 	}

@@ -73,7 +73,7 @@ func TestHandingARecoveredStrandToAPoolWhoseHostsAllRefuseFails(t *testing.T) {
 		s, creator, mend := must(admin.Strand("s0")), node.Unwrap(admin.Node).Device(), admin.cutOff()
 		must(s.Recover(w.Context(), w.hosts[0].id, w.hosts[1].id, w.hosts[2].id))
 		for _, host := range w.hosts {
-			w.is(node.Unwrap(host.Node).Bar(creator[:], true), nil)
+			w.is(node.Unwrap(host.Node).Host().Bar(creator[:], true), nil)
 		}
 		mend()
 		time.Sleep(time.Minute)

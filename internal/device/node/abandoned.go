@@ -9,9 +9,9 @@ import (
 )
 
 // countAbandoned runs on a host. It has to look, since the files are its operator's to delete.
-func (n *Node) countAbandoned() {
-	for more := true; more; more = task.Sleep(n.ctx, timing.OutageRetry) {
-		n.device.Quota.CountAbandoned(recovery.SizeOfCopies(n.device.CopiesDir, func(ids.Strand) bool { return true }))
+func (h *Host) countAbandoned() {
+	for more := true; more; more = task.Sleep(h.ctx, timing.OutageRetry) {
+		h.device.Quota.CountAbandoned(recovery.SizeOfCopies(h.device.CopiesDir, func(ids.Strand) bool { return true }))
 	}
 }
 
@@ -20,12 +20,12 @@ var errAbandonedShare = failure.New(failure.Overloaded, "the host keeps more of 
 
 // checkAbandoned bounds the files that a creator can leave by recovering again and again. They don't count against its
 // share itself, which would keep a strand from coming back after one recovery.
-func (n *Node) checkAbandoned(creator ids.Device) error {
-	limits, _ := n.HostUsage()
+func (h *Host) checkAbandoned(creator ids.Device) error {
+	limits, _ := h.HostUsage()
 	if limits.BytesEach == 0 {
 		return nil
 	}
-	if recovery.SizeOfCopies(n.device.CopiesDir, func(of ids.Strand) bool { return n.recordedCreator(of) == creator }) > limits.BytesEach {
+	if recovery.SizeOfCopies(h.device.CopiesDir, func(of ids.Strand) bool { return h.recordedCreator(of) == creator }) > limits.BytesEach {
 		return errAbandonedShare
 	}
 	return nil

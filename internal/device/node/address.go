@@ -25,8 +25,8 @@ var ownSaltKey = []byte{addressKey, 1}
 
 func hadSaltKey(salt []byte) []byte { return append([]byte{addressKey, 2}, salt...) }
 
-func (n *Node) hasHad(salt []byte) bool {
-	noted, _ := n.device.Disk.Get(hadSaltKey(salt)) // without the note, the serials decide
+func (h *Host) hasHad(salt []byte) bool {
+	noted, _ := h.device.Disk.Get(hadSaltKey(salt)) // without the note, the serials decide
 	return noted != nil
 }
 
@@ -50,97 +50,97 @@ func saltSerial(salt []byte) int64 {
 }
 
 // loadSalts runs before the witness is opened, after which no folder is new.
-func (n *Node) loadSalts() error {
-	present, err1 := n.device.Disk.Get([]byte{addressKey})
-	own, err2 := n.device.Disk.Get(ownSaltKey)
-	used, err3 := witness.HasRun(n.device.Disk)
+func (h *Host) loadSalts() error {
+	present, err1 := h.device.Disk.Get([]byte{addressKey})
+	own, err2 := h.device.Disk.Get(ownSaltKey)
+	used, err3 := witness.HasRun(h.device.Disk)
 	if err := errors.Join(err1, err2, err3); err != nil {
 		return err
 	}
 	if present == nil && own == nil && !used {
 		own = newSalt(0)
-		if n.record(ownSaltKey, own) != nil { // a node must start on a full disk
-			n.keepTrying(func() error { return n.record(ownSaltKey, own) })
+		if h.record(ownSaltKey, own) != nil { // a node must start on a full disk
+			h.keepTrying(func() error { return h.record(ownSaltKey, own) })
 		} else {
-			_ = n.record([]byte{addressKey}, own) // only an earlier release needs it, to show the same address
+			_ = h.record([]byte{addressKey}, own) // only an earlier release needs it, to show the same address
 		}
 	}
-	if saltSerial(present) > 0 && !bytes.Equal(present, unsalted) && !n.hasHad(present) {
-		_ = n.record(hadSaltKey(present), []byte{1}) // the next start tries again
+	if saltSerial(present) > 0 && !bytes.Equal(present, unsalted) && !h.hasHad(present) {
+		_ = h.record(hadSaltKey(present), []byte{1}) // the next start tries again
 	}
 	if present == nil {
 		present = own
 	} else if bytes.Equal(present, unsalted) {
 		present = nil
 	}
-	n.salts.Store(&salts{present, own})
+	h.salts.Store(&salts{present, own})
 	return nil
 }
 
-func (n *Node) tokenWith(salt []byte) []byte {
-	mac := hmac.New(sha256.New, n.device.Key.Seed())
+func (h *Host) tokenWith(salt []byte) []byte {
+	mac := hmac.New(sha256.New, h.device.Key.Seed())
 	mac.Write([]byte("strandline host token 1"))
 	mac.Write(salt)
 	return mac.Sum(nil)[:16]
 }
 
 // hostToken is the secret part of the host address.
-func (n *Node) hostToken() []byte { return n.tokenWith(n.salts.Load().present) }
+func (h *Host) hostToken() []byte { return h.tokenWith(h.salts.Load().present) }
 
-func (n *Node) isHostToken(token []byte) bool {
-	s := n.salts.Load()
-	return hmac.Equal(token, n.tokenWith(s.present)) || s.own != nil && saltSerial(s.present) == 0 && hmac.Equal(token, n.tokenWith(s.own))
+func (h *Host) isHostToken(token []byte) bool {
+	s := h.salts.Load()
+	return hmac.Equal(token, h.tokenWith(s.present)) || s.own != nil && saltSerial(s.present) == 0 && hmac.Equal(token, h.tokenWith(s.own))
 }
 
 // RenewHostAddress makes the present host address useless for bringing more strands.
-func (n *Node) RenewHostAddress() error {
-	defer n.fileTicketsNow()
-	n.refusing.Lock()
-	defer n.refusing.Unlock()
-	return n.setSalt(newSalt(max(saltSerial(n.salts.Load().present)+1, n.device.Now().UnixMilli())))
+func (h *Host) RenewHostAddress() error {
+	defer h.fileTicketsNow()
+	h.refusing.Lock()
+	defer h.refusing.Unlock()
+	return h.setSalt(newSalt(max(saltSerial(h.salts.Load().present)+1, h.device.Now().UnixMilli())))
 }
 
 // setSalt changes the host address. The caller holds n.refusing.
-func (n *Node) setSalt(salt []byte) error {
+func (h *Host) setSalt(salt []byte) error {
 	stored := salt
 	if len(salt) == 0 {
 		stored = unsalted
 	}
-	batch := n.device.Disk.NewBatch()
+	batch := h.device.Disk.NewBatch()
 	batch.Set([]byte{addressKey}, stored)
 	batch.Set(hadSaltKey(salt), []byte{1})
 	if err := batch.Commit(true); err != nil {
 		return err
 	}
-	n.salts.Store(&salts{salt, n.salts.Load().own})
+	h.salts.Store(&salts{salt, h.salts.Load().own})
 	return nil
 }
 
 // addressToFile returns nil on a node that has no address to lose.
-func (n *Node) addressToFile() *wire.OwnTickets {
-	salt := n.salts.Load().present
-	if n.config.Host == nil && saltSerial(salt) == 0 {
+func (h *Host) addressToFile() *wire.OwnTickets {
+	salt := h.salts.Load().present
+	if h.config.Host == nil && saltSerial(salt) == 0 {
 		return nil
 	}
 	return &wire.OwnTickets{AddressSalt: salt, Unsalted: len(salt) == 0}
 }
 
 // takeBackAddress adopts a filed address that is later than the disk's, or that an earlier folder has handed out.
-func (n *Node) takeBackAddress(filed *wire.OwnTickets) error {
-	n.refusing.Lock()
-	defer n.refusing.Unlock()
-	salt, s := filed.GetAddressSalt(), n.salts.Load()
+func (h *Host) takeBackAddress(filed *wire.OwnTickets) error {
+	h.refusing.Lock()
+	defer h.refusing.Unlock()
+	salt, s := filed.GetAddressSalt(), h.salts.Load()
 	isOwn := s.own != nil && bytes.Equal(s.present, s.own)
 	if len(salt) == 0 && !filed.GetUnsalted() || bytes.Equal(salt, s.present) {
 		return nil
 	}
-	if saltSerial(s.present) == unordered && n.hasHad(salt) { // the folder has since run an earlier release, which ended that address
+	if saltSerial(s.present) == unordered && h.hasHad(salt) { // the folder has since run an earlier release, which ended that address
 		return nil
 	}
 	// Of two that have no order the filed one is the later, since the release that made them filed none.
 	if theirs, ours := saltSerial(salt), saltSerial(s.present); !isOwn && (theirs < ours || theirs == ours && theirs != unordered) {
 		return nil
 	}
-	n.device.Logger.Warn("this host's folder had lost its latest address, and is getting it back from a relay: `strandline status` shows it")
-	return n.setSalt(salt)
+	h.device.Logger.Warn("this host's folder had lost its latest address, and is getting it back from a relay: `strandline status` shows it")
+	return h.setSalt(salt)
 }

@@ -17,7 +17,7 @@ func TestAGuestThatIsAddedAgainStillCountsAgainstItsCreator(t *testing.T) {
 		c.must(greedy.enlist(host, 0))
 		c.awaitVoters(2, greedy, host)
 		greedy.fill(500 << 10)
-		if _, usage := host.node.HostUsage(); usage.MostBytes < 2*megabyte || usage.MostBytes > 4*megabyte {
+		if _, usage := host.node.Host().HostUsage(); usage.MostBytes < 2*megabyte || usage.MostBytes > 4*megabyte {
 			c.Fatalf("the host counts %+v", usage)
 		}
 	})

@@ -45,17 +45,17 @@ func standingBar(barred, lifted barChange) barChange {
 	return max(barred, lifted)
 }
 
-func (n *Node) readBar(id []byte) (barChange, error) {
-	barred, err1 := n.device.Disk.Get(hostKey(barPrefix, id))
-	lifted, err2 := n.device.Disk.Get(hostKey(liftedPrefix, id))
+func (h *Host) readBar(id []byte) (barChange, error) {
+	barred, err1 := h.device.Disk.Get(hostKey(barPrefix, id))
+	lifted, err2 := h.device.Disk.Get(hostKey(liftedPrefix, id))
 	return standingBar(decodeBar(barred), decodeBar(lifted)), errors.Join(err1, err2)
 }
 
 // changeBar stores what next returns, if that is later.
-func (n *Node) changeBar(id []byte, next func(last barChange) barChange) error {
-	n.refusing.Lock()
-	defer n.refusing.Unlock()
-	last, err := n.readBar(id)
+func (h *Host) changeBar(id []byte, next func(last barChange) barChange) error {
+	h.refusing.Lock()
+	defer h.refusing.Unlock()
+	last, err := h.readBar(id)
 	c := next(last)
 	if err != nil || c <= last {
 		return err
@@ -64,16 +64,16 @@ func (n *Node) changeBar(id []byte, next func(last barChange) barChange) error {
 	if c.bars() {
 		kept, dropped = dropped, kept
 	}
-	batch := n.device.Disk.NewBatch()
+	batch := h.device.Disk.NewBatch()
 	batch.Set(kept, binary.AppendUvarint(nil, uint64(c)))
 	batch.Delete(dropped)
 	return batch.Commit(true)
 }
 
-func (n *Node) allBars() (bars []bar, err error) {
+func (h *Host) allBars() (bars []bar, err error) {
 	found := map[string]barChange{}
 	for _, prefix := range []byte{liftedPrefix, barPrefix} {
-		err = errors.Join(err, n.device.Disk.Scan([]byte{prefix}, []byte{prefix + 1}, func(key, value []byte) bool {
+		err = errors.Join(err, h.device.Disk.Scan([]byte{prefix}, []byte{prefix + 1}, func(key, value []byte) bool {
 			found[string(key[1:])] = standingBar(decodeBar(value), found[string(key[1:])])
 			return true
 		}))
@@ -85,14 +85,14 @@ func (n *Node) allBars() (bars []bar, err error) {
 }
 
 // isBarred reports whether a strand itself has been turned away, as one is that has been evicted.
-func (n *Node) isBarred(id ids.Strand) bool {
-	c, err := n.readBar(id[:])
+func (h *Host) isBarred(id ids.Strand) bool {
+	c, err := h.readBar(id[:])
 	return err == nil && c.bars()
 }
 
-func (n *Node) checkBars(id ids.Strand, creator ids.Device) error {
+func (h *Host) checkBars(id ids.Strand, creator ids.Device) error {
 	for _, barred := range [][]byte{id[:], creator[:]} {
-		if c, err := n.readBar(barred); err != nil {
+		if c, err := h.readBar(barred); err != nil {
 			return err
 		} else if c.bars() {
 			return errBarred
@@ -102,10 +102,10 @@ func (n *Node) checkBars(id ids.Strand, creator ids.Device) error {
 }
 
 // Bar turns a strand or a creator away from now on, given its id, or lets it come again.
-func (n *Node) Bar(id []byte, barred bool) error {
-	defer n.fileTicketsNow()
-	return n.changeBar(id, func(last barChange) barChange {
-		c := 2 * max(last/2+1, barChange(max(n.device.Now().Unix(), 0))) // by the clock, in case later changes have been lost
+func (h *Host) Bar(id []byte, barred bool) error {
+	defer h.fileTicketsNow()
+	return h.changeBar(id, func(last barChange) barChange {
+		c := 2 * max(last/2+1, barChange(max(h.device.Now().Unix(), 0))) // by the clock, in case later changes have been lost
 		if barred {
 			c++
 		}
@@ -114,8 +114,8 @@ func (n *Node) Bar(id []byte, barred bool) error {
 }
 
 // Barred lists the ids of what has been turned away.
-func (n *Node) Barred() (barred []string, err error) {
-	bars, err := n.allBars()
+func (h *Host) Barred() (barred []string, err error) {
+	bars, err := h.allBars()
 	for _, b := range bars {
 		if b.bars() {
 			barred = append(barred, ids.Encoding.EncodeToString(b.id))
@@ -125,8 +125,8 @@ func (n *Node) Barred() (barred []string, err error) {
 }
 
 // barsToFile leaves out lifted bars first, and then those of strands, if not all fit.
-func (n *Node) barsToFile() (records []*wire.OwnTickets, err error) {
-	bars, err := n.allBars()
+func (h *Host) barsToFile() (records []*wire.OwnTickets, err error) {
+	bars, err := h.allBars()
 	slices.SortStableFunc(bars, func(a, b bar) int {
 		return cmp.Or(cmp.Compare(b.barChange%2, a.barChange%2), len(b.id)-len(a.id), cmp.Compare(b.barChange, a.barChange))
 	})
@@ -140,15 +140,15 @@ func (n *Node) barsToFile() (records []*wire.OwnTickets, err error) {
 	return records, err
 }
 
-func (n *Node) takeBackBars(filed *wire.OwnTickets) (err error) {
+func (h *Host) takeBackBars(filed *wire.OwnTickets) (err error) {
 	for i, id := range filed.GetBarred() {
 		c := barChange(1)
 		if i < len(filed.GetBarChanges()) {
 			c = barChange(filed.GetBarChanges()[i])
 		}
-		err = errors.Join(err, n.changeBar(id, func(barChange) barChange { return c }))
-		if guest, ok := ids.StrandFrom(id); ok && c.bars() && n.slotOf(guest) != nil {
-			n.finishEviction(guest)
+		err = errors.Join(err, h.changeBar(id, func(barChange) barChange { return c }))
+		if guest, ok := ids.StrandFrom(id); ok && c.bars() && h.slotOf(guest) != nil {
+			h.finishEviction(guest)
 		}
 	}
 	return err

@@ -97,7 +97,7 @@ func TestOneWriteDoesNotTakeAHostFarPastItsQuota(t *testing.T) {
 					founder.mustExec(write...)
 					founder.mustExec(increment)
 					time.Sleep(time.Minute)
-					_, usage := host.node.HostUsage()
+					_, usage := host.node.Host().HostUsage()
 					if warnings := strings.Join(host.strand().Status().Warnings, " "); usage.Bytes > 4<<20 || !strings.Contains(warnings, "outgrown") {
 						c.Fatal("the host stores", usage.Bytes, "and warns:", warnings)
 					}

@@ -182,7 +182,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 	started := n.limited(allowance{from, call.GetLive() != nil && call.GetRemoteRead() != nil}, func() {
 		defer end()
 		if enlist := call.GetEnlist(); enlist != nil {
-			respond(new(wire.Reply), n.beEnlisted(ctx, from, enlist))
+			respond(new(wire.Reply), n.host.beEnlisted(ctx, from, enlist))
 		} else if digests := call.GetSharedStrands(); digests != nil && slices.Contains(s.Voters(), from) {
 			respond(n.answerSharedStrands(from, digests))
 		} else {

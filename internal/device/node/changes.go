@@ -40,15 +40,15 @@ func (n *Node) AskForHistories(ctx context.Context) {
 }
 
 // trimHistories runs on a host, and has idle strands' histories give way as other strands grow.
-func (n *Node) trimHistories() {
-	n.onEach(n.device.Quota.Squeezed(), func() {
-		for _, id := range n.device.Quota.Overgrown() {
-			if slot := n.slotOf(id); slot != nil {
-				if s, err := n.open(slot); err == nil { // which has logged a failure
+func (h *Host) trimHistories() {
+	h.onEach(h.device.Quota.Squeezed(), func() {
+		for _, id := range h.device.Quota.Overgrown() {
+			if slot := h.slotOf(id); slot != nil {
+				if s, err := h.open(slot); err == nil { // which has logged a failure
 					s.TrimHistory()
 				}
 			}
 		}
-		task.Sleep(n.ctx, time.Second)
+		task.Sleep(h.ctx, time.Second)
 	})
 }

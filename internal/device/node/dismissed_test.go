@@ -44,7 +44,7 @@ func TestAnEvictionOverASlowLinkLeavesTheStrandItsMajority(t *testing.T) {
 		for range 8 {
 			c.eventually("a commit", func() bool { _, err := founder.exec(increment); return err == nil })
 		}
-		if told, err := host.node.Evict(c.Context(), host.strand(), false); !told || err != nil {
+		if told, err := host.node.Host().Evict(c.Context(), host.strand(), false); !told || err != nil {
 			c.Error("evicting gave", told, err)
 		}
 		founder.mustExec(increment)
@@ -55,12 +55,12 @@ func TestAnEvictionOverASlowLinkLeavesTheStrandItsMajority(t *testing.T) {
 func (d *device) evictByForceAlone(stillWorks func()) {
 	d.Helper()
 	for range 3 {
-		if _, err := d.node.Evict(d.Context(), d.strand(), false); !errors.Is(err, failure.Forbidden) {
+		if _, err := d.node.Host().Evict(d.Context(), d.strand(), false); !errors.Is(err, failure.Forbidden) {
 			d.Fatal("evicting gave", err)
 		}
 		stillWorks()
 	}
-	if told, err := d.node.Evict(d.Context(), d.strand(), true); told || err != nil || len(d.node.Strands()) > 0 {
+	if told, err := d.node.Host().Evict(d.Context(), d.strand(), true); told || err != nil || len(d.node.Strands()) > 0 {
 		d.Error("evicting by force gave", told, err)
 	}
 }
@@ -116,7 +116,7 @@ func TestARemovedHostDeletesItsCopyIfTwoVotersHoldIt(t *testing.T) {
 						host.start()
 					}
 					time.Sleep(10 * time.Second)
-					if _, usage := host.node.HostUsage(); host.holdsStrand() == test.deletes || (usage.Strands == 0) != test.deletes {
+					if _, usage := host.node.Host().HostUsage(); host.holdsStrand() == test.deletes || (usage.Strands == 0) != test.deletes {
 						c.Fatalf("the host holds the strand: %v, and counts %+v", host.holdsStrand(), usage)
 					}
 				}

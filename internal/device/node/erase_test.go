@@ -77,7 +77,7 @@ func TestAHostKilledAtAnyStepOfAnEvictionHoldsAllOrNothing(t *testing.T) {
 		hostMemory, laggingMemory := host.slate, lagging.slate
 		images := host.imagesOf(func() {
 			hostMemory = host.slate.Clone()
-			_, err := host.node.Evict(c.Context(), host.strand(), true)
+			_, err := host.node.Host().Evict(c.Context(), host.strand(), true)
 			c.must(err)
 		})
 		for i, image := range images {
@@ -226,7 +226,7 @@ func TestAFormerHostThatJoinsAsAMemberIsNoGuest(t *testing.T) {
 		s, err := host.node.Join(c.Context(), admin.invite("write"), "member")
 		c.must(err)
 		for range 2 { // before it has the roster, and after
-			if _, err := host.node.Evict(c.Context(), s, false); !errors.Is(err, failure.Invalid) || !host.node.Creator(s).IsZero() {
+			if _, err := host.node.Host().Evict(c.Context(), s, false); !errors.Is(err, failure.Invalid) || !host.node.Host().Creator(s).IsZero() {
 				c.Fatal("the eviction gave", err)
 			}
 			c.must(s.WaitReady(c.Context()))

@@ -14,25 +14,25 @@ import (
 
 // Evict deletes a guest and bars it. It reports whether the host has left the strand, which then counts on it no more.
 // Without force it deletes nothing unless it has: see [strand.Strand.LeaveAsHost] for why that is safe.
-func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (left bool, err error) {
-	if !n.IsGuest(s) {
+func (h *Host) Evict(ctx context.Context, s *strand.Strand, force bool) (left bool, err error) {
+	if !h.IsGuest(s) {
 		return false, failure.New(failure.Invalid, "%q is a strand of this device's own member, and no guest: leave it instead", s.Name())
 	}
 	// Whatever can refuse comes before leaving, which would stand.
 	e := erasure{next: forgotten}
 	if err := s.Preserve(nil); force && err != nil && s.HoldsUnsaved() { // its own pages may be what takes the room
-		n.device.Logger.Warn("a forced eviction gives up commits that only this host may hold, since they can't be saved", "strand", s.Name(), "error", err)
+		h.device.Logger.Warn("a forced eviction gives up commits that only this host may hold, since they can't be saved", "strand", s.Name(), "error", err)
 		e.dropsUnsaved = true
 	} else if err != nil {
 		return false, err
 	}
-	if err := n.checkErasable(s, e); err != nil {
+	if err := h.checkErasable(s, e); err != nil {
 		return false, err
 	}
 	if s.Orphaned() && !force {
-		return true, n.evictOrphan(s)
+		return true, h.evictOrphan(s)
 	}
-	if force && errors.Is(n.device.Disk.Writable(), failure.DiskFull) {
+	if force && errors.Is(h.device.Disk.Writable(), failure.DiskFull) {
 		// The whole node waits for the room. Once the pages have gone, it is too late to stop.
 		if err := s.MakeRoom(); err != nil {
 			return false, err
@@ -41,13 +41,13 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (left bo
 	}
 	// A host that has left deletes the guest by itself, and no repeat would then find it to bar it.
 	id := s.ID()
-	if n.device.Disk.Writable() == nil {
-		_ = n.record(evictingKey(id), []byte{1}) // only an interruption needs it
+	if h.device.Disk.Writable() == nil {
+		_ = h.record(evictingKey(id), []byte{1}) // only an interruption needs it
 	}
 	err = s.LeaveAsHost(ctx, force)
 	left, begun := err == nil, errors.Is(err, failure.UnknownOutcome)
 	if !left && !begun && (!force || ctx.Err() != nil) {
-		n.dropEviction(id)
+		h.dropEviction(id)
 	}
 	switch {
 	case left, force && ctx.Err() == nil:
@@ -60,10 +60,10 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (left bo
 		return false, failure.New(failure.Forbidden, "%q was not deleted, since this host can't leave it: %v. "+
 			"Its admin can add storage, or bring the rest online. Only a forced eviction deletes it now", s.Name(), err)
 	}
-	err = n.barAndForget(s, e)
+	err = h.barAndForget(s, e)
 	if err != nil && (left || begun) {
 		if errors.Is(err, failure.DiskFull) { // once there is room the guest deletes itself, and no repeat would find it
-			n.keepTrying(func() error { return n.Bar(id[:], true) })
+			h.keepTrying(func() error { return h.Bar(id[:], true) })
 		}
 		err = failure.Unfinished(err, "this host has left %q, or begun to, but has not deleted and barred it: %v. Repeat the eviction", s.Name(), err)
 	}
@@ -72,51 +72,51 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (left bo
 
 func evictingKey(id ids.Strand) []byte { return hostKey(evictingPrefix, id[:]) }
 
-func (n *Node) isEvicting(id ids.Strand) bool {
-	noted, _ := n.device.Disk.Get(evictingKey(id)) // unreadable counts as not noted, which bars nothing
+func (h *Host) isEvicting(id ids.Strand) bool {
+	noted, _ := h.device.Disk.Get(evictingKey(id)) // unreadable counts as not noted, which bars nothing
 	return noted != nil
 }
 
 // dropEviction forgets one that has been refused or undone.
-func (n *Node) dropEviction(id ids.Strand) {
-	if n.isEvicting(id) {
-		_ = n.record(evictingKey(id), nil) // at worst the guest is barred once it has gone
+func (h *Host) dropEviction(id ids.Strand) {
+	if h.isEvicting(id) {
+		_ = h.record(evictingKey(id), nil) // at worst the guest is barred once it has gone
 	}
 }
 
 // finishEviction leaves a barred guest that a restored disk has brought back. It uses no force, which is the operator's to repeat.
-func (n *Node) finishEviction(id ids.Strand) {
-	if _, running := n.evicting.LoadOrStore(id, true); running {
+func (h *Host) finishEviction(id ids.Strand) {
+	if _, running := h.evicting.LoadOrStore(id, true); running {
 		return
 	}
-	n.spawn(func() {
-		defer n.evicting.Delete(id)
-		for tries := 1; task.Sleep(n.ctx, task.Backoff(tries, timing.Sweep, timing.MaxRelayRest)) && n.slotOf(id) != nil && n.isBarred(id); tries++ {
+	h.spawn(func() {
+		defer h.evicting.Delete(id)
+		for tries := 1; task.Sleep(h.ctx, task.Backoff(tries, timing.Sweep, timing.MaxRelayRest)) && h.slotOf(id) != nil && h.isBarred(id); tries++ {
 			// Any relay may be the only one that knows of a lifting. The one that was read last may just have brought it.
-			if _, unread := n.relaysToFileAt(); len(unread) > 0 || !n.isBarred(id) {
+			if _, unread := h.relaysToFileAt(); len(unread) > 0 || !h.isBarred(id) {
 				continue
 			}
-			s, err := n.StrandByID(id)
-			if err != nil || !n.IsGuest(s) { // only its copy will tell
+			s, err := h.StrandByID(id)
+			if err != nil || !h.IsGuest(s) { // only its copy will tell
 				continue
 			}
-			if _, err := n.Evict(n.ctx, s, false); err != nil {
-				n.device.Logger.Warn("this host still has a guest that is barred, and can't leave it yet", "strand", s.Name(), "error", err)
+			if _, err := h.Evict(h.ctx, s, false); err != nil {
+				h.device.Logger.Warn("this host still has a guest that is barred, and can't leave it yet", "strand", s.Name(), "error", err)
 			}
 		}
 	})
 }
 
-func (n *Node) barAndForget(s *strand.Strand, e erasure) error {
+func (h *Host) barAndForget(s *strand.Strand, e erasure) error {
 	id := s.ID()
 	// A host that has left may delete the strand by itself at any moment, which is as good.
-	if err := n.readyToErase(s, e); err != nil && !n.hasForgotten(s) { // on a full disk, this makes room for the bar
+	if err := h.readyToErase(s, e); err != nil && !h.hasForgotten(s) { // on a full disk, this makes room for the bar
 		return err
 	}
-	if err := n.Bar(id[:], true); err != nil {
+	if err := h.Bar(id[:], true); err != nil {
 		return err
 	}
-	if err := n.forget(s, e); err != nil && !n.hasForgotten(s) {
+	if err := h.forget(s, e); err != nil && !h.hasForgotten(s) {
 		return errOnlyBarred(s.Name(), err)
 	}
 	return nil
@@ -127,7 +127,7 @@ func errOnlyBarred(name string, cause error) error {
 }
 
 // EvictUnopened deletes a guest that can't be opened, and bars it. Nothing can tell what the strand loses by that, so it takes force.
-func (n *Node) EvictUnopened(u Unopened, force bool) error {
+func (h *Host) EvictUnopened(u Unopened, force bool) error {
 	if u.Creator.IsZero() { // it may be a strand of the device's own member
 		return u.Err()
 	}
@@ -135,10 +135,10 @@ func (n *Node) EvictUnopened(u Unopened, force bool) error {
 		return failure.New(failure.Forbidden, "%v. Only a forced eviction deletes it now", u.Err())
 	}
 	barred := false
-	err := n.eraseUnopened(u.ID, func(*wire.Membership) error {
-		err := n.device.Disk.MakeRoom(u.ID)
+	err := h.eraseUnopened(u.ID, func(*wire.Membership) error {
+		err := h.device.Disk.MakeRoom(u.ID)
 		if err == nil {
-			err = n.Bar(u.ID[:], true)
+			err = h.Bar(u.ID[:], true)
 		}
 		barred = err == nil
 		return err

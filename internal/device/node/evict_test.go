@@ -20,7 +20,7 @@ import (
 )
 
 func (d *device) evict() error {
-	_, err := d.node.Evict(d.Context(), d.strand(), false)
+	_, err := d.node.Host().Evict(d.Context(), d.strand(), false)
 	return err
 }
 

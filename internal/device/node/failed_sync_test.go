@@ -98,7 +98,7 @@ func TestHealthCountsAFailingDiskAgainstStrandsThatAreIdle(t *testing.T) {
 			return health.Degraded
 		}
 		cache.FailSyncs(syscall.EIO)
-		go voter.node.Bar([]byte{1}, true) //nolint:errcheck // it is any write that is no strand's
+		go voter.node.Host().Bar([]byte{1}, true) //nolint:errcheck // it is any write that is no strand's
 		failing := degraded()
 		if cache.FailSyncs(nil); failing != 1 || degraded() != 0 {
 			c.Error(failing, "strands were degraded while the disk failed, and afterwards", degraded())

@@ -11,11 +11,11 @@ import (
 // dropGivenUp deletes a guest whose history an admin has given up, when the host is invited to another. A host that came after
 // the recovery has no way back to the old history, in which it never was, and would take itself for a member already.
 // It first saves what it holds.
-func (n *Node) dropGivenUp(l invite.Link) error {
-	if n.slotOf(l.Strand) == nil {
+func (h *Host) dropGivenUp(l invite.Link) error {
+	if h.slotOf(l.Strand) == nil {
 		return nil
 	}
-	held, err := n.StrandByID(l.Strand)
+	held, err := h.StrandByID(l.Strand)
 	if err != nil {
 		return err
 	}
@@ -29,13 +29,13 @@ func (n *Node) dropGivenUp(l invite.Link) error {
 	if err := held.Preserve(invited.GetCouncil()); err != nil {
 		return err
 	}
-	return n.Forget(held)
+	return h.Forget(held)
 }
 
 // evictOrphan first saves what it holds, which may be the only record of the recovered history's commits.
-func (n *Node) evictOrphan(s *strand.Strand) error {
+func (h *Host) evictOrphan(s *strand.Strand) error {
 	if err := s.Preserve(new(wire.Council)); err != nil { // of the first history, which no recovered one is
 		return err
 	}
-	return n.barAndForget(s, erasure{next: forgotten})
+	return h.barAndForget(s, erasure{next: forgotten})
 }

@@ -54,50 +54,50 @@ func (n *Node) keepTrying(write func() error) {
 }
 
 // loadGuests runs once the strands are known.
-func (n *Node) loadGuests() error {
-	return n.device.Disk.Scan([]byte{creatorPrefix}, []byte{creatorPrefix + 1}, func(key, value []byte) bool {
+func (h *Host) loadGuests() error {
+	return h.device.Disk.Scan([]byte{creatorPrefix}, []byte{creatorPrefix + 1}, func(key, value []byte) bool {
 		id, _ := ids.StrandFrom(key[1:])
-		if creator, ok := ids.DeviceFrom(value); ok && n.slotOf(id) != nil {
-			n.device.Quota.Credit(id, creator)
+		if creator, ok := ids.DeviceFrom(value); ok && h.slotOf(id) != nil {
+			h.device.Quota.Credit(id, creator)
 		}
 		return true
 	})
 }
 
 // Creator returns who brought a guest, or the zero device if that was not recorded.
-func (n *Node) Creator(s *strand.Strand) ids.Device { return n.recordedCreator(s.ID()) }
+func (h *Host) Creator(s *strand.Strand) ids.Device { return h.recordedCreator(s.ID()) }
 
-func (n *Node) recordedCreator(id ids.Strand) ids.Device {
-	value, _ := n.device.Disk.Get(hostKey(creatorPrefix, id[:])) // unreadable counts as not recorded, which deletes nothing
+func (h *Host) recordedCreator(id ids.Strand) ids.Device {
+	value, _ := h.device.Disk.Get(hostKey(creatorPrefix, id[:])) // unreadable counts as not recorded, which deletes nothing
 	creator, _ := ids.DeviceFrom(value)
 	return creator
 }
 
 // MayHaveBrought reports whether a strand has no recorded creator, as after a restore, and its roster doesn't rule the device out.
 // That is no ground for deleting it: a roster names only the member who added the host, and any of its devices may have.
-func (n *Node) MayHaveBrought(device ids.Device, s *strand.Strand) bool {
-	if !n.Creator(s).IsZero() {
+func (h *Host) MayHaveBrought(device ids.Device, s *strand.Strand) bool {
+	if !h.Creator(s).IsZero() {
 		return false
 	}
 	r, err := s.Roster()
 	if err != nil {
-		return n.config.Host != nil // its copy has yet to come
+		return h.config.Host != nil // its copy has yet to come
 	}
-	self := r.Devices.Get(n.device.Self)
+	self := r.Devices.Get(h.device.Self)
 	return self.Host && r.Pool == nil && self.AddedBy == r.Devices.Get(device).Member
 }
 
 // IsGuest tells the strands that this node stores for others from those of its own member.
-func (n *Node) IsGuest(s *strand.Strand) bool {
-	return s.Hosted() || !n.Creator(s).IsZero()
+func (h *Host) IsGuest(s *strand.Strand) bool {
+	return s.Hosted() || !h.Creator(s).IsZero()
 }
 
 // HostUsage returns a host's limits and how much of them is taken. Both are zero unless the node is a host.
-func (n *Node) HostUsage() (quota.Limits, quota.Usage) {
-	if n.device.Quota == nil {
+func (h *Host) HostUsage() (quota.Limits, quota.Usage) {
+	if h.device.Quota == nil {
 		return quota.Limits{}, quota.Usage{}
 	}
-	return n.device.Quota.Limits, n.device.Quota.Usage()
+	return h.device.Quota.Limits, h.device.Quota.Usage()
 }
 
 func (n *Node) registerGauges(r prometheus.Registerer) {
@@ -124,7 +124,7 @@ func (n *Node) registerGauges(r prometheus.Registerer) {
 		return
 	}
 	promauto.With(r).NewCounterFunc(prometheus.CounterOpts{Name: "strandline_pool_moves_total", Help: "Guests whose hosts this one has changed, for its pool."},
-		func() float64 { return float64(n.tender.Moves()) })
+		func() float64 { return float64(n.host.tender.Moves()) })
 	gauge("host_strands", "Strands that this host stores.", func() int64 { return int64(q.Usage().Strands) })
 	gauge("host_strands_limit", "The most strands that this host accepts.", func() int64 { return int64(q.Strands) })
 	gauge("host_bytes", "The sizes of this host's strands together.", func() int64 { return q.Usage().Bytes })

@@ -32,7 +32,7 @@ func TestACreatorsBytesAreBoundedAcrossARestart(t *testing.T) {
 		host.crash()
 		host.start()
 		greedy.fill(500 << 10)
-		if _, usage := host.node.HostUsage(); usage.MostBytes < 2*megabyte || usage.MostBytes > 4*megabyte {
+		if _, usage := host.node.Host().HostUsage(); usage.MostBytes < 2*megabyte || usage.MostBytes > 4*megabyte {
 			c.Fatalf("the host counts %+v", usage)
 		}
 		if err := modest.enlist(host, 4*megabyte); fmt.Sprint(err) != quota.ErrShare.Error() {
@@ -57,8 +57,8 @@ func TestAHostEvictsAStrandWithOrWithoutItsMajority(t *testing.T) {
 				if err := host.strand().Poll(c.Context()); (err == nil) != online || host.strand().Leaderless() == online {
 					c.Fatal("polling gave", err)
 				}
-				told, err := host.node.Evict(c.Context(), host.strand(), !online)
-				if _, usage := host.node.HostUsage(); err != nil || told != online || usage.Strands != 0 {
+				told, err := host.node.Host().Evict(c.Context(), host.strand(), !online)
+				if _, usage := host.node.Host().HostUsage(); err != nil || told != online || usage.Strands != 0 {
 					c.Fatal("evicting gave", told, err, usage)
 				}
 				host.crash()
@@ -80,7 +80,7 @@ func TestAHostEvictsAStrandWithOrWithoutItsMajority(t *testing.T) {
 
 func TestAHostsOwnStrandIsNoGuest(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
-		if _, err := c.devices[0].node.Evict(c.Context(), c.devices[0].strand(), false); !errors.Is(err, failure.Invalid) {
+		if _, err := c.devices[0].node.Host().Evict(c.Context(), c.devices[0].strand(), false); !errors.Is(err, failure.Invalid) {
 			c.Fatal("evicting gave", err)
 		}
 	})
@@ -90,7 +90,7 @@ func TestARenewedHostAddressReplacesTheOldOneForGood(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
 		founder, host := c.devices[0], c.newHost(node.HostQuota{})
 		old := host.node.HostAddress()
-		c.must(host.node.RenewHostAddress())
+		c.must(host.node.Host().RenewHostAddress())
 		renewed := host.node.HostAddress()
 		host.crash()
 		host.start()

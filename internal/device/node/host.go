@@ -5,11 +5,15 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/device/placement"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/quota"
@@ -22,6 +26,47 @@ const hostScheme = "host:"
 // enlistTimeouts are those of each attempt. The first is short, since a host that has just restarted may never get it.
 // The second outlasts a host's wait for the voters from before a recovery, which each attempt starts afresh.
 var enlistTimeouts = [...]time.Duration{6 * time.Second, 14 * time.Second, 6 * time.Second}
+
+// Host is a node's work for the strands that it stores for others: taking them on, turning them away, and giving them up.
+// Every node has one, since a node that is no longer started as a host may still have guests. It is safe for concurrent use.
+type Host struct {
+	*Node
+	// tender is nil unless the node takes guests.
+	tender *placement.Tender
+	// dismissed says that a strand has removed this host.
+	dismissed chan struct{}
+	// evicting holds the ids for which finishEviction runs.
+	evicting sync.Map
+	// counted is done once the quota knows the size of every strand.
+	counted sync.Once
+	salts   atomic.Pointer[salts]
+	// refusing is held while the host address or a bar is changed.
+	refusing sync.Mutex
+}
+
+// Host returns the node's part as a host.
+func (n *Node) Host() *Host { return n.host }
+
+func newHost(n *Node) *Host {
+	h := &Host{Node: n, dismissed: make(chan struct{}, 1)}
+	n.device.Dismissed = func() { task.Notify(h.dismissed) }
+	if n.config.Host != nil {
+		h.tender = h.newTender()
+		n.device.PoolChanged = h.tender.Notice
+	}
+	return h
+}
+
+// start begins the work that lasts until the node stops.
+func (h *Host) start() {
+	h.spawn(h.deleteSpareCopies)
+	if h.tender != nil {
+		h.spawn(h.reclaimRoom)
+		h.spawn(h.trimHistories)
+		h.spawn(h.countAbandoned)
+		h.spawn(func() { h.tender.Run(h.ctx) })
+	}
+}
 
 // HostQuota bounds what a host takes on. If zero, Strands is 10,000 and Bytes half the disk, so that no guest can fill that.
 type HostQuota = quota.Limits
@@ -41,7 +86,7 @@ func (n *Node) HostAddress() string {
 	if n.config.Host == nil {
 		return ""
 	}
-	return HostAddress{n.device.Self, n.config.Relays, n.hostToken()}.String()
+	return HostAddress{n.device.Self, n.config.Relays, n.host.hostToken()}.String()
 }
 
 // HostAddress is a parsed [Node.HostAddress].
@@ -118,15 +163,15 @@ func (n *Node) checkLevel(host ids.Device, id ids.Strand) error {
 var errDraining = failure.New(failure.Forbidden, "the host is draining")
 
 // creatorFor checks the token in a request to store a strand, and returns the device against whose share that counts.
-func (n *Node) creatorFor(ctx context.Context, sender ids.Device, request *wire.Enlist) (ids.Device, error) {
-	switch p, own, _ := n.tender.Pool(); { // the zero pool admits nobody
-	case n.config.Host != nil && n.isHostToken(request.GetToken()):
+func (h *Host) creatorFor(ctx context.Context, sender ids.Device, request *wire.Enlist) (ids.Device, error) {
+	switch p, own, _ := h.tender.Pool(); { // the zero pool admits nobody
+	case h.config.Host != nil && h.isHostToken(request.GetToken()):
 	case !p.Admits(request.GetToken()):
 		return sender, failure.New(failure.Forbidden, "that device is not a host, or the address is wrong")
-	case p.Host(n.device.Self).Draining:
+	case p.Host(h.device.Self).Draining:
 		return sender, errDraining
 	case p.Host(sender) != nil || movesGuests(own, sender):
-		n.tender.GiveWay(ctx)
+		h.tender.GiveWay(ctx)
 		first, _ := ids.DeviceFrom(request.GetCreator())
 		return cmp.Or(first, sender), nil
 	}
@@ -140,82 +185,82 @@ func movesGuests(pool *strand.Strand, id ids.Device) bool {
 	return err == nil && (r.Devices.Get(id).Host || r.Admits(id))
 }
 
-func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.Enlist) (err error) {
+func (h *Host) beEnlisted(ctx context.Context, sender ids.Device, request *wire.Enlist) (err error) {
 	defer func() {
 		// An earlier attempt, or a move to another history, has started the strand afresh. A redemption in doubt is safe to repeat.
 		if errors.Is(err, strand.ErrClosed) || errors.Is(err, failure.UnknownOutcome) {
 			err = failure.New(failure.NoQuorum, "the host was busy with the strand; try again")
 		}
 	}()
-	if n.config.Host != nil {
-		n.recallOnce()
+	if h.config.Host != nil {
+		h.recallOnce()
 		// A pool may have left the host's own relays behind for good.
-		if p, _, _ := n.tender.Pool(); !p.Admits(request.GetToken()) {
-			if err := n.recallRefusals(ctx); err != nil {
+		if p, _, _ := h.tender.Pool(); !p.Admits(request.GetToken()) {
+			if err := h.recallRefusals(ctx); err != nil {
 				return err
 			}
 		}
 	}
-	creator, err := n.creatorFor(ctx, sender, request)
+	creator, err := h.creatorFor(ctx, sender, request)
 	// A draining host still follows a guest's recovery, or it would never hear of its dismissal.
 	onlyFollows := err == errDraining && request.GetWouldTake() == nil //nolint:errorlint // any failure with its code would match
 	if err != nil && !onlyFollows {
 		return err
 	}
 	if id, asking := ids.StrandFrom(request.GetWouldTake()); asking {
-		if held := n.slotOf(id); held != nil && n.failureToOpen(held) != nil {
+		if held := h.slotOf(id); held != nil && h.failureToOpen(held) != nil {
 			return failure.New(failure.Forbidden, "the host can't open its copy of the strand")
 		}
-		_, err := n.inTheWay(id, creator, max(request.GetBytes(), 0))
-		return cmp.Or(n.checkBars(id, creator), n.checkAbandoned(creator), err)
+		_, err := h.inTheWay(id, creator, max(request.GetBytes(), 0))
+		return cmp.Or(h.checkBars(id, creator), h.checkAbandoned(creator), err)
 	}
 	l, err := invite.Parse(request.GetLink())
 	if err != nil {
 		return err
 	}
-	if err := n.checkBars(l.Strand, creator); err != nil {
+	if err := h.checkBars(l.Strand, creator); err != nil {
 		return err
 	}
-	if held, err := n.StrandByID(l.Strand); err == nil {
-		if err := held.Admission().FollowAsHost(ctx, l, sender, n.IsGuest(held)); err != nil {
+	if held, err := h.StrandByID(l.Strand); err == nil {
+		if err := held.Admission().FollowAsHost(ctx, l, sender, h.IsGuest(held)); err != nil {
 			return err
 		}
 	}
 	if onlyFollows {
 		return errDraining
 	}
-	if err := n.checkAbandoned(creator); err != nil {
+	if err := h.checkAbandoned(creator); err != nil {
 		return err
 	}
-	if err := n.dropGivenUp(l); err != nil {
+	if err := h.dropGivenUp(l); err != nil {
 		return err
 	}
-	if err := n.makeRoom(l.Strand, creator, max(request.GetBytes(), 0)); err != nil {
+	if err := h.makeRoom(l.Strand, creator, max(request.GetBytes(), 0)); err != nil {
 		return err
 	}
-	n.dropEviction(l.Strand)
-	if _, err = n.join(ctx, joining{link: l, creator: creator}); err != nil && n.slotOf(l.Strand) == nil {
-		n.device.Quota.Release(l.Strand)
+	h.dropEviction(l.Strand)
+	if _, err = h.join(ctx, joining{link: l, creator: creator}); err != nil && h.slotOf(l.Strand) == nil {
+		h.device.Quota.Release(l.Strand)
 	}
 	return err
 }
 
 // makeRoom reserves a strand's place, if need be by forgetting strands that have dismissed this host.
-func (n *Node) makeRoom(id ids.Strand, creator ids.Device, bytes int64) error {
-	inTheWay, err := n.inTheWay(id, creator, bytes)
+func (h *Host) makeRoom(id ids.Strand, creator ids.Device, bytes int64) error {
+	inTheWay, err := h.inTheWay(id, creator, bytes)
 	if err != nil {
 		return err
 	}
-	if full := n.device.Disk.Full(); full || len(inTheWay) > 0 {
-		n.forgetDismissed(func(other ids.Strand) bool { return full && other != id || inTheWay[other] })
+	if full := h.device.Disk.Full(); full || len(inTheWay) > 0 {
+		h.forgetDismissed(func(other ids.Strand) bool { return full && other != id || inTheWay[other] })
 	}
-	if n.device.Disk.Full() {
+	if h.device.Disk.Full() {
 		return quota.ErrFull
 	}
-	return n.device.Quota.Admit(id, creator, bytes)
+	return h.device.Quota.Admit(id, creator, bytes)
 }
 
-func (n *Node) inTheWay(id ids.Strand, creator ids.Device, bytes int64) (map[ids.Strand]bool, error) {
-	n.counted.Do(func() { n.Strands() }) // a strand's size is known once it is open
-	return n.device.Quota.InTheWay(id, creator, bytes)
+func (h *Host) inTheWay(id ids.Strand, creator ids.Device, bytes int64) (map[ids.Strand]bool, error) {
+	h.counted.Do(func() { h.Strands() }) // a strand's size is known once it is open
+	return h.device.Quota.InTheWay(id, creator, bytes)
 }

@@ -44,7 +44,7 @@ func (c *cluster) writeHostedFixture(file string) {
 	used := admin.invite("write")
 	_, err := c.newDevice().node.JoinWithoutCopy(c.Context(), used, "light")
 	c.must(err)
-	c.must(errors.Join(host.node.RenewHostAddress(), host.node.Bar(new(ids.Device)[:], true)))
+	c.must(errors.Join(host.node.Host().RenewHostAddress(), host.node.Host().Bar(new(ids.Device)[:], true)))
 	notes := map[string][]byte{
 		"results": admin.incrementUnderKey().Results, "host-address": []byte(host.node.HostAddress()),
 		"used-link": []byte(used.String()), "open-link": []byte(admin.invite("write").String()),
@@ -101,10 +101,10 @@ func (c *cluster) checkHostedFixture(file string) {
 	c.converge(2, c.devices[:4]...)
 	c.awaitVoters(3, c.devices[1:4]...)
 
-	barred, err := host.node.Barred()
+	barred, err := host.node.Host().Barred()
 	c.must(err)
-	if len(barred) != 1 || host.node.HostAddress() != string(note("host-address")) || host.node.Creator(host.strand()) != admin.id {
-		c.Errorf("%s: the host bars %v, has the address %s, and a guest of %s", file, barred, host.node.HostAddress(), host.node.Creator(host.strand()))
+	if len(barred) != 1 || host.node.HostAddress() != string(note("host-address")) || host.node.Host().Creator(host.strand()) != admin.id {
+		c.Errorf("%s: the host bars %v, has the address %s, and a guest of %s", file, barred, host.node.HostAddress(), host.node.Host().Creator(host.strand()))
 	}
 	if !bytes.Equal(admin.incrementUnderKey().Results, note("results")) {
 		c.Errorf("%s: a repeat under a key has other results", file)

@@ -204,7 +204,7 @@ func TestStrandsThatGrowAtOnceShareAHostsRoom(t *testing.T) {
 		host := c.newHost(node.HostQuota{Bytes: limit})
 		committed := c.growAtOnce(c.guestsOf(host, 3), 1_500_000)
 		time.Sleep(time.Minute)
-		if _, usage := host.node.HostUsage(); usage.Bytes >= 2*limit || committed == 0 {
+		if _, usage := host.node.Host().HostUsage(); usage.Bytes >= 2*limit || committed == 0 {
 			c.Fatal(committed, "writes committed, and the host has", usage.Bytes)
 		}
 	})

@@ -293,7 +293,7 @@ func (n *Node) restore(from ids.Device, id ids.Strand, t *wire.Ticket) {
 		relays = n.inUse(relays)
 	}
 	n.recall(id)
-	if n.hasLeft(id) && !n.mayReturn(id) { // a former fellow could say that it has joined again
+	if n.hasLeft(id) && !n.host.mayReturn(id) { // a former fellow could say that it has joined again
 		return
 	}
 	s, err := n.restored(id, &wire.Membership{Name: t.GetName(), Relays: relays, Council: voters, JoinedAt: max(t.GetJoinedAt(), 1)})
@@ -330,14 +330,14 @@ func (n *Node) restored(id ids.Strand, m *wire.Membership) (*strand.Strand, erro
 		return nil, nil //nolint:nilnil // leaving is no error
 	case slot != nil:
 		return n.open(slot)
-	case n.isBarred(id): // the disk has lost its record of leaving
+	case n.host.isBarred(id): // the disk has lost its record of leaving
 		return nil, nil //nolint:nilnil // as above
 	}
 	n.device.Logger.Warn("this device has lost a strand that it belongs to, and is fetching it again", "strand", m.GetName())
 	n.naming.Lock()
 	defer n.naming.Unlock()
 	m.Name, m.SalvagedMs, m.RestoredMs = n.returningName(m.GetName(), id), n.salvagedMs, n.device.Now().UnixMilli()
-	creator := n.recordedCreator(id)
+	creator := n.host.recordedCreator(id)
 	if left && !creator.IsZero() && n.device.Quota != nil { // its place was given up
 		if err := n.device.Quota.Admit(id, creator, 0); err != nil {
 			return nil, err

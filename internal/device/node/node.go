@@ -27,7 +27,6 @@ import (
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/commit/waits"
-	"github.com/strandline/strandline/internal/device/placement"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/relayaddr"
@@ -98,7 +97,7 @@ type Node struct {
 	ready  chan struct{}
 	busy   sync.WaitGroup
 	calls  calls
-	tender *placement.Tender
+	host   *Host
 	health lastHealth
 	machineMemory
 	door *door
@@ -107,8 +106,6 @@ type Node struct {
 	backlog atomic.Int64
 	// rerouted says that the node's own tickets may be out of date, and hurried that filing them can't wait.
 	rerouted, hurried chan struct{}
-	// dismissed says that a strand has removed this node as a host.
-	dismissed chan struct{}
 	// folder runs foldIdleStrands.
 	folder *task.Worker
 	// sweeps counts those that are under way.
@@ -126,15 +123,8 @@ type Node struct {
 	// relaysRead holds the addresses of those whose tickets this run has read, and relayRead is broadcast as it grows.
 	relaysRead sync.Map
 	relayRead  task.Signal
-	// evicting holds the ids for which finishEviction runs.
-	evicting sync.Map
 	// salvagedMs is when the records were last found damaged, or 0.
 	salvagedMs int64
-	// counted is done once the quota knows the size of every strand.
-	counted sync.Once
-	salts   atomic.Pointer[salts]
-	// refusing is held while the host address or a bar is changed.
-	refusing sync.Mutex
 	// changing is held while a strand is added or dropped. naming is taken after it, from the choice of a name until
 	// the strand has that, which keeps names unique. Nothing waits for a strand to close while it holds naming.
 	changing, naming sync.Mutex
@@ -163,7 +153,7 @@ func Open(c Config) (*Node, error) {
 	c.Relays = relayaddr.First(c.Relays, ids.DeviceOf(disk.Key()), relayaddr.PerNode)
 	n := &Node{
 		config: c, machineMemory: memory, ready: make(chan struct{}), calls: newCalls(), recalling: task.NewLongLock(), health: lastHealth{lock: task.NewLongLock()},
-		dismissed: make(chan struct{}, 1), rerouted: make(chan struct{}, 1), hurried: make(chan struct{}, 1),
+		rerouted: make(chan struct{}, 1), hurried: make(chan struct{}, 1),
 		slots: map[ids.Strand]*slot{}, names: map[string]*slot{}, left: map[ids.Strand]bool{}, ticketed: map[ids.Device]time.Time{},
 		ticketsOwed: map[ids.Device]bool{},
 	}
@@ -197,12 +187,8 @@ func Open(c Config) (*Node, error) {
 	})
 	n.device.Rerouted = func() { task.Notify(n.rerouted) }
 	n.device.Moved = n.fileTicketsNow
-	n.device.Dismissed = func() { task.Notify(n.dismissed) }
 	n.device.Rename = n.rename
-	if c.Host != nil {
-		n.tender = n.newTender()
-		n.device.PoolChanged = n.tender.Notice
-	}
+	n.host = newHost(n)
 	if err := n.start(); err != nil {
 		n.cancel()
 		return nil, errors.Join(err, n.closeDisk())
@@ -215,7 +201,7 @@ func (n *Node) start() (err error) {
 	if err := n.startPusher(); err != nil {
 		return err
 	}
-	if err := n.loadSalts(); err != nil {
+	if err := n.host.loadSalts(); err != nil {
 		return err
 	}
 	if err := n.openWitness(); err != nil {
@@ -227,7 +213,7 @@ func (n *Node) start() (err error) {
 	if err := n.doubtOwnCommits(); err != nil {
 		return err
 	}
-	if err := errors.Join(n.loadGuests(), n.loadSalvaged()); err != nil {
+	if err := errors.Join(n.host.loadGuests(), n.loadSalvaged()); err != nil {
 		return err
 	}
 	unfinished, err := n.unfinishedErasures()
@@ -266,14 +252,8 @@ func (n *Node) start() (err error) {
 	n.spawn(func() { n.resumeErasures(unfinished) })
 	n.spawn(n.keepTickets)
 	n.spawn(n.mendRelays)
-	n.spawn(n.deleteSpareCopies)
 	n.spawn(n.lookAfterFellows)
-	if d.Quota != nil {
-		n.spawn(n.reclaimRoom)
-		n.spawn(n.trimHistories)
-		n.spawn(n.countAbandoned)
-		n.spawn(func() { n.tender.Run(n.ctx) })
-	}
+	n.host.start()
 	n.registerGauges(n.config.Metrics)
 	n.sweep(func(*strand.Strand) {})
 	return nil

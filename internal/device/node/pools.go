@@ -15,29 +15,29 @@ import (
 // poolKey holds the address of the last pool to which this host has reported.
 const poolKey = 'y'
 
-func (n *Node) newTender() *placement.Tender {
+func (h *Host) newTender() *placement.Tender {
 	return placement.NewTender(placement.Options{
-		Device: n.device, Relays: n.config.Relays, Guests: n.guestsOf, Enlist: n.enlistForPool,
-		Strand: n.StrandByID,
+		Device: h.device, Relays: h.config.Relays, Guests: h.guestsOf, Enlist: h.enlistForPool,
+		Strand: h.StrandByID,
 		HasUnopened: func() bool {
-			return slices.ContainsFunc(n.allSlots(), func(s *slot) bool { return !s.life.Load().failingSince.IsZero() })
+			return slices.ContainsFunc(h.allSlots(), func(s *slot) bool { return !s.life.Load().failingSince.IsZero() })
 		},
-		Absences: func(ctx context.Context) map[ids.Strand][]ids.Device { return n.AbsentFellows(ctx) },
-		Save:     func(address string) error { return n.record([]byte{poolKey}, []byte(address)) },
+		Absences: func(ctx context.Context) map[ids.Strand][]ids.Device { return h.AbsentFellows(ctx) },
+		Save:     func(address string) error { return h.record([]byte{poolKey}, []byte(address)) },
 		Saved: func() string {
-			address, _ := n.device.Disk.Get([]byte{poolKey}) // without it, the moves are left to the other hosts
+			address, _ := h.device.Disk.Get([]byte{poolKey}) // without it, the moves are left to the other hosts
 			return string(address)
 		},
 		Count: func() int {
-			n.mu.RLock()
-			defer n.mu.RUnlock()
-			return len(n.slots)
+			h.mu.RLock()
+			defer h.mu.RUnlock()
+			return len(h.slots)
 		},
 	})
 }
 
-func (n *Node) guestsOf(id ids.Strand) (guests []pool.Guest) {
-	for _, s := range n.allSlots() {
+func (h *Host) guestsOf(id ids.Strand) (guests []pool.Guest) {
+	for _, s := range h.allSlots() {
 		if g := s.facts().AsGuest(); g.Pool == id {
 			guests = append(guests, g)
 		}
@@ -47,22 +47,22 @@ func (n *Node) guestsOf(id ids.Strand) (guests []pool.Guest) {
 
 // SortGuests counts the strands that a pool has yet to take from this host, its own among them, and names the guests that
 // it can't. It opens none that is dormant.
-func (n *Node) SortGuests(id ids.Strand) (pooled int, others []string) {
-	for _, held := range n.heldStrands() {
-		broken := n.failureToOpen(held.slot) != nil
+func (h *Host) SortGuests(id ids.Strand) (pooled int, others []string) {
+	for _, held := range h.heldStrands() {
+		broken := h.failureToOpen(held.slot) != nil
 		life := held.life.Load()
 		g, open := life.facts().AsGuest(), life.strand
-		isGuest := !n.recordedCreator(held.id).IsZero() || life.facts().Hosted()
+		isGuest := !h.recordedCreator(held.id).IsZero() || life.facts().Hosted()
 		switch {
 		case held.id == id:
-			if own, err := n.open(held.slot); err != nil || placement.Stores(own, n.device.Self) {
+			if own, err := h.open(held.slot); err != nil || placement.Stores(own, h.device.Self) {
 				pooled++
 			}
 		case open != nil && open.Removed():
 			if open.Spare() { // it is about to be deleted
 				pooled++
 			}
-		case g.Pool == id && slices.Contains(slices.Concat(g.Voting, g.Joining, g.Leaving), n.device.Self):
+		case g.Pool == id && slices.Contains(slices.Concat(g.Voting, g.Joining, g.Leaving), h.device.Self):
 			pooled++
 		case !broken && !life.isFolded() && (open == nil || !open.HasCopy() && !open.KeepsNoCopy() && (isGuest || open.Admission().Joined())):
 			pooled++ // only its copy will tell whose it is
@@ -74,12 +74,12 @@ func (n *Node) SortGuests(id ids.Strand) (pooled int, others []string) {
 }
 
 // StuckGuests names the guests that need another of the pool's hosts, and that none can or will take.
-func (n *Node) StuckGuests() (names []string) {
-	stuck := n.tender.Stuck()
-	n.mu.RLock()
-	defer n.mu.RUnlock()
+func (h *Host) StuckGuests() (names []string) {
+	stuck := h.tender.Stuck()
+	h.mu.RLock()
+	defer h.mu.RUnlock()
 	for _, id := range stuck {
-		if s := n.slots[id]; s != nil {
+		if s := h.slots[id]; s != nil {
 			names = append(names, s.membership.GetName())
 		}
 	}
@@ -87,7 +87,7 @@ func (n *Node) StuckGuests() (names []string) {
 }
 
 // Tender does the node's work for its pool. It is nil unless the node is a host.
-func (n *Node) Tender() *placement.Tender { return n.tender }
+func (h *Host) Tender() *placement.Tender { return h.tender }
 
 // FindPool reads a pool by its address.
 func (n *Node) FindPool(ctx context.Context, address string) (placement.Pool, error) {
@@ -119,7 +119,7 @@ func (n *Node) enlistForPool(ctx context.Context, p placement.Pool, host ids.Dev
 // creatorToPassOn names a guest's creator to its next host, which would otherwise take this one for it.
 // If the record has been lost, the roster's word is the best that is left.
 func (n *Node) creatorToPassOn(id ids.Strand) ids.Device {
-	creator := n.recordedCreator(id)
+	creator := n.host.recordedCreator(id)
 	if s, err := n.StrandByID(id); err == nil && creator.IsZero() && s.Hosted() {
 		if r, err := s.Roster(); err == nil {
 			return r.Founder()

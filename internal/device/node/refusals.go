@@ -17,9 +17,9 @@ import (
 // would let in whoever they shut out. So they are filed with the node's tickets.
 
 // refusals returns the records to file.
-func (n *Node) refusals() ([]*wire.OwnTickets, error) {
-	bars, err := n.barsToFile()
-	if address := n.addressToFile(); address != nil {
+func (h *Host) refusals() ([]*wire.OwnTickets, error) {
+	bars, err := h.barsToFile()
+	if address := h.addressToFile(); address != nil {
 		return append([]*wire.OwnTickets{address}, bars...), err
 	}
 	return bars, err
@@ -31,19 +31,19 @@ func (n *Node) refusals() ([]*wire.OwnTickets, error) {
 const recallWait = timing.Answer + time.Second
 
 // recallRefusals fails until this run has read half of the node's relays. A disk that was rolled back keeps its id.
-func (n *Node) recallRefusals(ctx context.Context) error {
+func (h *Host) recallRefusals(ctx context.Context) error {
 	var read, unread []string
 	enough := func() bool {
-		read, unread = n.relaysToFileAt()
+		read, unread = h.relaysToFileAt()
 		return len(read) >= len(unread)
 	}
 	if enough() {
 		return nil
 	}
-	n.fileTicketsNow()
+	h.fileTicketsNow()
 	ctx, cancel := context.WithTimeout(ctx, recallWait)
 	defer cancel()
-	if n.relayRead.Until(ctx, enough) != nil {
+	if h.relayRead.Until(ctx, enough) != nil {
 		return failure.New(failure.NoQuorum, "the host has reached %d of its %d relays since it started, and needs half of them to know that its address is current: "+
 			"try again, or have its operator drop the dead ones from --relay", len(read), len(read)+len(unread))
 	}
@@ -54,15 +54,15 @@ func (n *Node) recallRefusals(ctx context.Context) error {
 const filingWait = 4 * timing.Answer
 
 // AwaitAddressFiled returns once over half of the node's relays show its present address.
-func (n *Node) AwaitAddressFiled() error {
-	relays, salt := slices.Concat(n.ownRelays()), n.salts.Load().present
-	ctx, cancel := context.WithTimeout(n.ctx, filingWait)
+func (h *Host) AwaitAddressFiled() error {
+	relays, salt := slices.Concat(h.ownRelays()), h.salts.Load().present
+	ctx, cancel := context.WithTimeout(h.ctx, filingWait)
 	defer cancel()
 	var shown atomic.Int32
 	var asking sync.WaitGroup
 	for _, relay := range relays {
 		asking.Go(func() {
-			for tries := 1; saltSerial(n.filedSalt(ctx, relay)) < saltSerial(salt); tries++ {
+			for tries := 1; saltSerial(h.filedSalt(ctx, relay)) < saltSerial(salt); tries++ {
 				if !task.Sleep(ctx, task.Backoff(tries, timing.FirstResend, time.Second)) {
 					return
 				}
@@ -80,8 +80,8 @@ func (n *Node) AwaitAddressFiled() error {
 }
 
 // filedSalt returns nil if the relay shows none.
-func (n *Node) filedSalt(ctx context.Context, relay string) []byte {
-	record, _ := n.lookUpTicket(ctx, 0, []string{relay}) // it is asked again
+func (h *Host) filedSalt(ctx context.Context, relay string) []byte {
+	record, _ := h.lookUpTicket(ctx, 0, []string{relay}) // it is asked again
 	filed, _ := unpackTickets(record)
 	return filed.GetAddressSalt()
 }

@@ -99,7 +99,7 @@ func TestAFormerVoterWithNoCopyConfirmsNoOldDisk(t *testing.T) {
 				holder := c.join("write,storage")
 				c.awaitVoters(4, victim, holder)
 				if isHost {
-					_, err := former.node.Evict(c.Context(), former.strand(), false)
+					_, err := former.node.Host().Evict(c.Context(), former.strand(), false)
 					c.must(err)
 				} else {
 					c.must(victim.op(roster.Unseat(former.id.String())))

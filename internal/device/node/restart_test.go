@@ -141,7 +141,7 @@ func TestAVoterThatHasDeletedTheStrandHoldsUpNoRollCall(t *testing.T) {
 		rebooted, host := c.devices[1], c.addHost()
 		c.awaitVoters(3, c.devices...)
 		c.isolate(host)
-		_, err := host.node.Evict(c.Context(), host.strand(), true)
+		_, err := host.node.Host().Evict(c.Context(), host.strand(), true)
 		c.must(err)
 		c.net.SetFate(healthy)
 		rebooted.crash()

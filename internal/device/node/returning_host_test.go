@@ -41,7 +41,7 @@ func TestAnEvictionDoesNotCountOnAVoterWhoseDiskHangs(t *testing.T) {
 		c.eventually("a commit", func() bool { _, err := admin.exec(increment); return err == nil })
 		time.Sleep(time.Minute)
 		hung.Store(true) // in an idle strand, so that it finds out only during the eviction
-		if _, err := hosts[1].node.Evict(c.Context(), hosts[1].strand(), false); !errors.Is(err, failure.Forbidden) {
+		if _, err := hosts[1].node.Host().Evict(c.Context(), hosts[1].strand(), false); !errors.Is(err, failure.Forbidden) {
 			c.Fatal("evicting gave", err)
 		}
 		admin.mustExec(increment)
@@ -59,7 +59,7 @@ func TestAnOnlyStorageDeviceThatHasYetToVoteIsNotEvicted(t *testing.T) {
 		c.eventually("the founder gives up storage", func() bool { return admin.op(roster.Grant(admin.id.String(), caps.MustParse("admin"))) == nil })
 		admin.mustExec(increment)
 		c.converge(1, host)
-		if _, err := host.node.Evict(c.Context(), host.strand(), false); !errors.Is(err, failure.Forbidden) {
+		if _, err := host.node.Host().Evict(c.Context(), host.strand(), false); !errors.Is(err, failure.Forbidden) {
 			c.Fatal("evicting gave", err)
 		}
 	})
@@ -97,7 +97,7 @@ func TestAnEvictionWithoutForceKeepsTheLastCopyOfACommit(t *testing.T) {
 		hosts[2].stop()
 		c.eventually("a commit", func() bool { _, err := admin.exec(increment); return err == nil })
 		hosts[0].crash() // for good, though nothing tells that from the other's absence
-		if told, err := hosts[1].node.Evict(c.Context(), hosts[1].strand(), false); !errors.Is(err, failure.Forbidden) {
+		if told, err := hosts[1].node.Host().Evict(c.Context(), hosts[1].strand(), false); !errors.Is(err, failure.Forbidden) {
 			c.Fatal("evicting gave", told, err)
 		}
 		hosts[2].start()

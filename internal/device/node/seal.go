@@ -32,7 +32,7 @@ func (n *Node) relaysToSealAt() []string {
 		return nil
 	}
 	for id, relays := range sealable {
-		if n.config.Host == nil && n.recordedCreator(id).IsZero() {
+		if n.config.Host == nil && n.host.recordedCreator(id).IsZero() {
 			for _, address := range relays {
 				listed[address]++
 			}

@@ -228,7 +228,7 @@ func (n *Node) reconsider() {
 type Unopened struct {
 	ID   ids.Strand
 	Name string
-	// Creator is as in [Node.Creator].
+	// Creator is as in [Host.Creator].
 	Creator ids.Device
 	// Bytes is the disk that its pages take.
 	Bytes int64
@@ -247,7 +247,7 @@ func (n *Node) Unopened() (unopened []Unopened) {
 			n.mu.RLock()
 			name := slot.membership.GetName()
 			n.mu.RUnlock()
-			unopened = append(unopened, Unopened{slot.id, name, n.recordedCreator(slot.id), n.device.Disk.PageFileBytes(slot.id), err})
+			unopened = append(unopened, Unopened{slot.id, name, n.host.recordedCreator(slot.id), n.device.Disk.PageFileBytes(slot.id), err})
 		}
 	}
 	return unopened

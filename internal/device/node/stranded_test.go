@@ -44,7 +44,7 @@ func TestAHostThatIsRemovedBeforeItHasACopyGivesBackItsRoom(t *testing.T) {
 		admin.remove(host)
 		c.isolate()
 		host.awaitDeletion()
-		c.eventually("the room is free", func() bool { _, usage := host.node.HostUsage(); return usage.Bytes == 0 })
+		c.eventually("the room is free", func() bool { _, usage := host.node.Host().HostUsage(); return usage.Bytes == 0 })
 	})
 }
 

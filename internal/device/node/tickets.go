@@ -174,7 +174,7 @@ func (n *Node) fileTickets(relays []string, anew bool) error {
 		sum := sha256.Sum256(fmt.Appendf(nil, "%x %q %x %d", records, relays, d.Disk.DiskID(), d.Now().Truncate(refileEvery).Unix()))
 		return sum[:]
 	}
-	refusals, err := n.refusals()
+	refusals, err := n.host.refusals()
 	if err != nil {
 		return err
 	}
@@ -292,7 +292,7 @@ func (n *Node) takeBackRecord(record []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(n.takeBackAddress(all), n.takeBackBars(all)); err != nil {
+	if err := errors.Join(n.host.takeBackAddress(all), n.host.takeBackBars(all)); err != nil {
 		return err
 	}
 	for _, t := range all.GetTickets() {

@@ -40,7 +40,7 @@ func (n *Node) AskHost(ctx context.Context, own *strand.Strand, host ids.Device,
 
 // serveWaits answers [Node.AskHost].
 func (n *Node) serveWaits(ctx context.Context, asked *strand.Strand, from ids.Device, run uint64) (*wire.Reply, error) {
-	_, own, err := n.tender.Pool()
+	_, own, err := n.host.tender.Pool()
 	if err != nil || own.ID() != asked.ID() { // a guest may call itself a pool
 		return nil, failure.New(failure.Forbidden, "the device is not a host of that pool")
 	}

@@ -34,7 +34,7 @@ func (w *world) converge() check.Audit {
 	if len(members) == 0 {
 		return check.Audit{}
 	}
-	mayNotWrite := func(c client) bool { return c.node.IsGuest(c.strand) }
+	mayNotWrite := func(c client) bool { return c.node.Host().IsGuest(c.strand) }
 	op := oneOf(w.dice, slices.DeleteFunc(slices.Clone(members), mayNotWrite)...).payNothing()
 	if op.Code != "" {
 		w.report(check.Converges, "%s could not commit after the faults: %s", op.Node, op.Message)
