@@ -9,7 +9,7 @@ import "sync/atomic"
 const transientShare = 8
 
 // pressure sums what the strands in use could give back by a checkpoint, or will need for it.
-type pressure struct{ transient, lingering atomic.Int64 }
+type pressure struct{ transient, lingering, dirty atomic.Int64 }
 
 // AddLingering counts the memory that unused strands keep, since they have put a checkpoint off. A negative number takes it back.
 func (p *pressure) AddLingering(bytes int64) { p.lingering.Add(bytes) }
@@ -24,3 +24,9 @@ func (p *pressure) AddTransient(bytes int64) { p.transient.Add(bytes) }
 func (s *Store) Pressed(strandBytes int64) bool {
 	return s.transient.Load() > s.beyond(reserveFor(strandBytes)+growthMargin)/transientShare
 }
+
+// AddDirty counts the memory of the changed pages of strands that are in use. A negative number takes it back.
+func (p *pressure) AddDirty(bytes int64) { p.dirty.Add(bytes) }
+
+// Dirty returns that sum.
+func (p *pressure) Dirty() int64 { return p.dirty.Load() }

@@ -169,6 +169,41 @@ func TestCheckpointsOfAStrandThatIsSeldomUsedAreMerged(t *testing.T) {
 	}
 }
 
+func TestBusyStrandsShareOneBoundOnChangedPages(t *testing.T) {
+	const strands, each, commits = 8, 1 << 20, 12
+	h := newHistory(t)
+	w := check(h.pool.NewWriter(h.head))
+	for range commits {
+		check(0, w.System(func(s programs.System) error {
+			return s.Exec(`INSERT INTO payments(payer, payee, memo) VALUES (1, 2, ?)`, strings.Repeat("x", each))
+		}))
+		changes, tables := w.Cut()
+		h.add(changes, tables...)
+	}
+	w.Close()
+	h.pool.Close()
+	bubble.Test(t, func(t *testing.T) {
+		h.pool = engine.NewPool("") // whose timers belong to the bubble
+		t.Cleanup(h.pool.Close)
+		disk, held := openDisk(t, vfs.NewMem()), 0
+		for i := range byte(strands) {
+			r := h.openVoter(t, disk, ids.Strand{i + 1}, 3)
+			r.Memory = 16 * checkpointBytes
+			for i := range h.entries {
+				follow(r, h.entries[i:i+1])
+				time.Sleep(time.Millisecond)
+			}
+			held += r.pages.Dirty()
+		}
+		if held > checkpointBytes+strands*crowdedBytes || held < commits*each {
+			t.Errorf("they hold %d MB", held>>20)
+		}
+		if time.Sleep(2 * lingerFor); disk.Dirty() != 0 {
+			t.Errorf("%d bytes are counted at rest", disk.Dirty())
+		}
+	})
+}
+
 // BenchmarkFollowMany is a host's part in payments that it doesn't lead, with the checkpoints left out.
 func BenchmarkFollowMany(b *testing.B) {
 	const strands, payments = 2000, 128

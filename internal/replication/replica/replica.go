@@ -416,7 +416,7 @@ func (r *Replica) lockedHead(fit func(*State) bool) (Snapshot, error) {
 // Close checkpoints the pages, so that the next Open has nothing to replay.
 func (r *Replica) Close() error {
 	defer r.setUnsaved(0)
-	defer r.setTransient(0)
+	defer r.setTransient(0, 0)
 	defer r.setLingering(0)
 	r.upkeep.Close()
 	r.securing.Close()

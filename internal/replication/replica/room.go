@@ -19,8 +19,8 @@ type room struct {
 	savedBytes atomic.Int64
 	// unsavedBytes is what the disk has been told to expect of the next.
 	unsavedBytes atomic.Int64
-	// transientBytes is what the disk has been told of the log and the dirty pages.
-	transientBytes atomic.Int64
+	// transientBytes is what the disk has been told of the log and the dirty pages, and dirtyBytes of those pages alone.
+	transientBytes, dirtyBytes atomic.Int64
 	// refusal is the last of entries for which the disk had no room.
 	refusal atomic.Pointer[refusal]
 	// backlogBytes counts the entries that the replica has taken since it was last level with its source.
@@ -40,12 +40,14 @@ func (r *Replica) UsedBytes() int64 {
 
 // noteUnsaved tells the disk about how much the next checkpoint will take for good. The log may hold those pages in far less.
 func (r *Replica) noteUnsaved() {
-	r.setUnsaved(min(max(r.UsedBytes()-r.savedBytes.Load(), 0), int64(r.pages.Dirty())))
-	r.setTransient(int64(r.pages.Dirty()) + int64(r.log.State().GetBytes()))
+	dirty := int64(r.pages.Dirty())
+	r.setUnsaved(min(max(r.UsedBytes()-r.savedBytes.Load(), 0), dirty))
+	r.setTransient(dirty, int64(r.log.State().GetBytes()))
 }
 
-func (r *Replica) setTransient(bytes int64) {
-	r.Disk.AddTransient(bytes - r.transientBytes.Swap(bytes))
+func (r *Replica) setTransient(dirty, log int64) {
+	r.Disk.AddTransient(dirty + log - r.transientBytes.Swap(dirty+log))
+	r.Disk.AddDirty(dirty - r.dirtyBytes.Swap(dirty))
 }
 
 // pressed reports whether the strands in use hold more log and dirty pages than the disk can spare.

@@ -14,6 +14,9 @@ const (
 	// A checkpoint is due when much memory, replay or log has built up.
 	checkpointBytes   = 32 << 20
 	checkpointEntries = 20_000
+	// All the replicas in use may hold a sixteenth of the memory in changed pages, and at most maxDirty bytes. Beyond that,
+	// each saves its own once it has crowdedBytes, which is enough to be worth two syncs.
+	maxDirty, crowdedBytes = 256 << 20, 1 << 20
 	// While the disk is pressed, a checkpoint is due after pressedBytes, and halves the log. It keeps pressedEntries
 	// for a peer that is just behind, whose copy would hold far more.
 	pressedBytes, pressedEntries = 256 << 10, 2
@@ -91,7 +94,12 @@ func (r *Replica) Shed(upTo uint64) {
 }
 
 func (r *Replica) checkpointDue() bool {
-	builtUp := max(int64(r.pages.Dirty()), int64(r.log.State().GetBytes())-int64(r.logKept.Load()))
+	dirty := int64(r.pages.Dirty())
+	// One strand alone, as on a phone, is bounded by checkpointBytes.
+	if dirty > crowdedBytes && r.Disk.Dirty() > max(min(cmp.Or(r.Memory/16, maxDirty), maxDirty), checkpointBytes) {
+		return true
+	}
+	builtUp := max(dirty, int64(r.log.State().GetBytes())-int64(r.logKept.Load()))
 	return r.heavy.Load() || builtUp > checkpointBytes || builtUp > pressedBytes && r.pressed() ||
 		r.State().Index > r.checkpointed.Load()+checkpointEntries
 }
@@ -212,7 +220,7 @@ func (r *Replica) linger() {
 
 func (r *Replica) standDown() {
 	r.Pool.Rest(r.Strand)
-	r.setTransient(0) // it would give back nothing, however pressed the others were
+	r.setTransient(0, 0) // it would give back nothing, however pressed the others were
 	r.forgetRecent()
 }
 
