@@ -104,6 +104,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Voters that forget, and voters that have left](seats-and-councils.md)
 - [Slow is not dead](liveness.md)
 - [The lead moves by comparison](slow-leaders.md)
+- [Voters that sleep](voters-that-sleep.md)
 - [Idle strands, and waking them](idle-strands.md)
 - [Seeing that an idle strand lacks a voter](health.md)
 - [Noticing a disk that went back in time](disk-identity.md)
@@ -180,6 +181,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [A payment's cost beside the spike's](host-steps.md)
 - [What a strand costs beside the payment](costs.md)
 - [Garbage collection in `node` and `relay`](garbage-collector.md)
+- [A host's memory, by its work](host-memory.md)
 - [One budget of memory for a node](memory-budget.md)
 - [Tallyfield's size: what was measured, and what breaks](scale.md)
 - [The slowest payments at full size](full-size-tail.md)

@@ -40,3 +40,15 @@ Next we would copy each record into one slab without pointers, and answer a rest
 
 `Config.FoldsAll` folds every idle strand. With it the node's tests found that an only voter's invitations ended, since the time from which it led was lost. That is now kept.
 Subscriptions never lapse, so they had to be carried in the record, or no strand that a phone had read would have folded.
+
+## One owner
+
+A slot kept its strand's state in seven fields, which some thirty readers combined without a lock. While a strand was being reopened it was neither open nor dormant, so its pool briefly saw no guest there.
+It is now one value that never changes, with a named phase, and the program checks each step (aa3724e6). A summary of the strand stays from the start of folding until it is open again. A host's work for guests has its own type.
+
+**The plan was also to count references in place of the 13 conditions, and so delete 700 lines. That was not done, and the lines rose by about 100.**
+
+- Messages and calls already hold the strand's scope, which counts them. Most of the other conditions are states, such as a follower that lags or a checkpoint that is put off. As references, each needs a take and a release at every change, where it is now one question. A forgotten take is the same bug as a forgotten condition.
+- The nine `Dormant` types hold what only their packages can read, and each spares an election, a read of the disk or a new row. Only the roster's went, since it is [packed anyway](host-memory.md).
+- Never folding would delete them all. But an open strand is about 330 objects, with no part above a tenth of those, so `idle` would miss its target again.
+- An application's handle still holds no reference, and goes by its last use.

@@ -147,3 +147,9 @@ A device forgets after a minute that its transactions conflict, so each has a co
 **Unused turns.** One that kept asking and never sent a chain cost them that every time. In a scripted minute, two devices beside it had 171 turns of a possible 600.
 It is now passed over for four times as long as it kept others waiting, and they have at least 470. Time in which nobody waited isn't charged, so a lone device whose caller gave up loses nothing.
 Serving the least served first would not have done: between two devices' turns the idler is often the only one asking. A device that uses each turn, but late, still holds it for up to a second, as one on a slow link must.
+
+## The margin of 220
+
+The target is now 220 a second for `both`. **Nothing was changed for it.** At 21.7 winners at most, and about 19.5 in practice, it needs a round of 89 ms where the wires take 80 and the rest 16.
+Those 16 are five parts of 1 to 4 ms, of which two are syncs, and [each sync has since been doubled](synced-pulse.md). They can be measured only with a quiet core for most of the forty devices.
+The one design that the model puts near it is the leader's plan of each round, above, at 218 with 92 ms.

@@ -51,3 +51,11 @@ The argument assumes that a start whose syncs fail must serve stale reads. It ne
 So a start shows the commit or refuses, and never gives the state before it (`TestAPositionOutlastsAKillDuringAFailedSyncOfThePulse`).
 
 The cost is those strands' stale reads, on a disk that failed in mid-write and still fails after a restart. Giving the older state when the machine's memory says that nobody was told was left out: a start after a power cut writes that same note, so the next would believe it.
+
+## Can the second sync be made cheaper?
+
+It is probably most of [what `density` lost](cost-of-fixes.md), and was 2.7% of a host's time in a small `payday`. It stays.
+
+- **Overlapping it with the first** is the second row of the options: the pulse may land first, and a power cut then looks like damage.
+- **Letting the next write's sync carry it** saves nothing, since they are two files. In one file, it is the fourth row.
+- **Other ways to write it** cost about the same. In three rounds of 500, a write and `fdatasync` took 62, 32 and 30 µs of processor time. `O_DSYNC` took 56, 30 and 39, and with `O_DIRECT` as well 40, 26 and 28. That disk has no forced writes.

@@ -1,4 +1,4 @@
-// Package collector sets Go's garbage collector for a process that is one node or one relay, or for a phone's library. Setting GOGC or GOMEMLIMIT
+// Package collector sets Go's garbage collector for a process that is one node or one relay, or for a phone's library. Setting GOGC
 // switches it off. The Go package changes no setting, since an application's collector is its own.
 package collector
 
@@ -75,10 +75,12 @@ var returns atomic.Bool
 
 // tune has garbage decide, after each collection, how much may gather before the next.
 func tune(garbage func(now, last heap) int64) (tuned bool) {
-	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+	if os.Getenv("GOGC") != "" {
 		return false
 	}
-	ballast = make([]byte, ballastBytes)
+	if os.Getenv("GOMEMLIMIT") == "" { // which it would count against
+		ballast = make([]byte, ballastBytes)
+	}
 	p := &pacer{garbage: garbage, limit: memory.RecentLimit, collected: readHeap(), setPercent: debug.SetGCPercent}
 	looker := task.NewWorker(func() {
 		for p.isLarge() {
