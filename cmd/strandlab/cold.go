@@ -33,14 +33,14 @@ const (
 // cold times payments from sleeping devices into idle strands. Each sample has a strand and a device of its own.
 //
 // Strand 0 has a trickle of payments, which keeps the circuits between three servers open. Those also store the next
-// `samples` strands, and the last `announced`, whose devices say that their payments are coming. Each strand in between has
-// three servers to itself, so it is fully cold.
+// `samples` strands, and the last `announced` and `queued`, whose devices say that their payments are coming, or queue them.
+// Each strand in between has three servers to itself, so it is fully cold.
 type cold struct {
-	layout                               crowd.Layout
-	samples, fullyCold, announced, joins int
-	idle                                 time.Duration
-	joiners                              []int
-	behind                               behind
+	layout                                       crowd.Layout
+	samples, fullyCold, announced, queued, joins int
+	idle                                         time.Duration
+	joiners                                      []int
+	behind                                       behind
 }
 
 type coldResult struct {
@@ -51,6 +51,8 @@ type coldResult struct {
 	FullyColdP99Ms float64      `json:"fully_cold_p99_ms"`
 	Announced      load.Summary `json:"announced"`
 	AnnouncedP99Ms float64      `json:"announced_p99_ms"`
+	Queued         load.Summary `json:"queued"`
+	QueuedP99Ms    float64      `json:"queued_p99_ms"`
 	// JoinMs is the slowest time from a link to a first commit.
 	JoinMs    float64 `json:"join_ms"`
 	JoinP50Ms float64 `json:"join_p50_ms"`
@@ -67,11 +69,12 @@ func coldCommand() *cobra.Command {
 	flags.IntVar(&c.samples, "samples", 300, "payments into strands whose voters have circuits open")
 	flags.IntVar(&c.fullyCold, "fully-cold", 100, "payments into strands whose voters are wholly idle")
 	flags.IntVar(&c.announced, "announced", 300, "payments like those of --samples, which the app announces a second earlier")
+	flags.IntVar(&c.queued, "queued", 300, "payments like those of --samples, which the app queues and then awaits")
 	flags.IntVar(&c.joins, "joins", 20, "joins, with the inviter offline and one relay dead")
 	flags.DurationVar(&c.idle, "idle", 2*time.Minute, "how long the strands rest first")
 	c.behind.addFlags(cmd)
 	cmd.AddCommand(behindCommand())
-	cmd.Args = cobra.MatchAll(positive("samples", "fully-cold", "announced", "joins", "behind", "phones", "rate"), func(*cobra.Command, []string) error {
+	cmd.Args = cobra.MatchAll(positive("samples", "fully-cold", "announced", "queued", "joins", "behind", "phones", "rate"), func(*cobra.Command, []string) error {
 		if c.layout.Relays < 2 || c.joins > c.samples {
 			return fmt.Errorf("cold needs two relays, and no more joins than its %d samples", c.samples)
 		}
@@ -90,7 +93,7 @@ func (c *cold) run(ctx context.Context, env rig.Env) (coldResult, error) {
 	for range c.fullyCold {
 		plan.AddStrand(plan.AddServers(3), plan.AddDevices(1))
 	}
-	for i := range c.announced {
+	for i := range c.announced + c.queued {
 		plan.AddStrand(rotated(shared, i), plan.AddDevices(1))
 	}
 	c.joiners = plan.AddDevices(c.joins)
@@ -128,7 +131,7 @@ func rotated(servers []int, by int) []int {
 }
 
 func (c *cold) window(ready time.Time) load.Window {
-	return load.Window{To: ready.Add(c.idle)}.After(time.Duration(c.samples+c.fullyCold+c.announced) * coldSpacing)
+	return load.Window{To: ready.Add(c.idle)}.After(time.Duration(c.samples+c.fullyCold+c.announced+c.queued) * coldSpacing)
 }
 
 func (c *cold) conduct(ctx context.Context, conductor *crowd.Conductor) (coldResult, error) {
@@ -152,7 +155,8 @@ func (c *cold) conduct(ctx context.Context, conductor *crowd.Conductor) (coldRes
 	r.Summary = load.Summarize(between(1, c.samples), window)
 	r.FullyCold = load.Summarize(between(c.samples+1, c.samples+c.fullyCold), window)
 	r.Announced = load.Summarize(between(c.samples+c.fullyCold+1, c.samples+c.fullyCold+c.announced), window)
-	r.AnnouncedP99Ms = r.Announced.P99Ms
+	r.Queued = load.Summarize(between(c.samples+c.fullyCold+c.announced+1, c.samples+c.fullyCold+c.announced+c.queued), window)
+	r.AnnouncedP99Ms, r.QueuedP99Ms = r.Announced.P99Ms, r.Queued.P99Ms
 	joins := load.Summarize(between(1, c.joins), window.After(time.Hour))
 	r.FullyColdP99Ms, r.JoinMs, r.JoinP50Ms, r.Verdict = r.FullyCold.P99Ms, joins.MaxMs, joins.P50Ms, outcome.Verdict
 	if joins.AnsweredShare < 1 {
@@ -178,14 +182,17 @@ func (c *cold) play(ctx context.Context, p *crowd.Part) error {
 	for i, s := range sleepers {
 		start, payment := window.From.Add(time.Duration(i)*coldSpacing), p.Draw(random, s)
 		payers.Go(func() {
-			if i >= c.samples+c.fullyCold {
+			pay := p.Pay
+			if i >= c.samples+c.fullyCold+c.announced {
+				pay = p.PayByQueue
+			} else if i >= c.samples+c.fullyCold {
 				load.SleepUntil(ctx, start.Add(-announcedBy))
 				release, _ := s.Node.Hold()
 				defer release()
 				s.Strand().Expect()
 			}
 			load.SleepUntil(ctx, start)
-			p.Pay(ctx, s, payment, start, 0)
+			pay(ctx, s, payment, start, 0)
 		})
 	}
 	payers.Wait()

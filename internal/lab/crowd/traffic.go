@@ -73,6 +73,13 @@ func (p *Part) Pay(ctx context.Context, s *Seat, payment load.Payment, start tim
 	return p.awake(s, start, linger, func() load.Record { return p.Teller(s).Pay(ctx, s.DB(), payment, start) })
 }
 
+// PayByQueue is Pay for a queued write, whose wait ends with its verdict.
+func (p *Part) PayByQueue(ctx context.Context, s *Seat, payment load.Payment, start time.Time, linger time.Duration) load.Record {
+	return p.awake(s, start, linger, func() load.Record {
+		return p.Teller(s).Pay(ctx, load.Queued{Embedded: load.Embedded{Strand: s.Strand()}}, payment, start)
+	})
+}
+
 // PayImpatiently is Pay for a payer who tries again.
 func (p *Part) PayImpatiently(ctx context.Context, s *Seat, payment load.Payment, start time.Time, linger time.Duration) load.Record {
 	return p.awake(s, start, linger, func() load.Record {

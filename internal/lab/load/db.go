@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/failure"
 )
 
 // Statement is SQL with ? for its arguments.
@@ -48,6 +49,26 @@ func (e Embedded) Batch(ctx context.Context, statements []Statement) error {
 func (e Embedded) BatchOnce(ctx context.Context, key string, statements []Statement) error {
 	_, err := e.Strand.Batch(ctx, statements, strandline.Key(key))
 	return err
+}
+
+// Queued is Embedded, but its batches go through the outbox.
+type Queued struct{ Embedded }
+
+// Batch implements DB. It waits for the write's verdict.
+func (q Queued) Batch(ctx context.Context, statements []Statement) error {
+	id, err := q.Queue(ctx, statements)
+	if err != nil {
+		return err
+	}
+	w, err := q.Await(ctx, id)
+	switch {
+	case err != nil:
+		return failure.New(failure.UnknownOutcome, "the queued write has no verdict: %v", err)
+	case w.State != strandline.Committed:
+		return failure.New(failure.Rejected, "the queued write is %s", w.State)
+	default:
+		return nil
+	}
 }
 
 // Update implements DB.
