@@ -28,7 +28,9 @@ func (m *machine) putOff(now time.Time, by ids.Device) {
 	if m.putOffAt == nil {
 		m.putOffAt = map[ids.Device]time.Time{}
 	}
-	m.putOffAt[by] = now
+	if m.putOffAt[by] = now; m.ahead != nil && m.ahead.to.leader == by {
+		m.ahead = nil // it may have had no time for that either
+	}
 }
 
 // isBusy believes a voter for one search, so that a request which begins in an outage still ends as soon.

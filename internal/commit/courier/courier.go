@@ -12,13 +12,14 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/council"
 )
 
-// Options configure a Courier. Only Paths, JoinedAt, Removed, MayWrite and Now are called under its lock.
+// Options configure a Courier. Only Paths, JoinedAt, Removed, MayWrite, MaySendAhead, Level and Now are called under its lock.
 type Options struct {
 	// Panicked is as in task.Report, for what the timer does.
 	Panicked func(error)
@@ -37,6 +38,12 @@ type Options struct {
 	Removed func() bool
 	// MayWrite reports whether a write could leave the device. Once it can't, none is expected any more.
 	MayWrite func() bool
+	// Hint is the last that Hinted was given, in an earlier run. MaySendAhead reports whether a queued write may leave with no proof of a quorum.
+	Hint         *wire.LeaderHint
+	Hinted       func(*wire.LeaderHint)
+	MaySendAhead func() bool
+	// Level is [link.Network.Level].
+	Level func(ids.Device) level.Level
 	// Learned is called with each newer council of the same history that voters prove.
 	Learned func(newest *wire.Council)
 	// Heard is called with each answer from a voter.
@@ -76,6 +83,7 @@ func New(o Options) *Courier {
 	}
 	m := newMachine(time.Now(), ids.Nonce(), o.Council)
 	m.paths, m.joinedAt, m.removed, m.mayWrite, m.jitter = o.Paths, o.JoinedAt, o.Removed, o.MayWrite, rand.N[time.Duration]
+	m.hint, m.maySendAhead, m.levelOf, m.wall = o.Hint, o.MaySendAhead, o.Level, o.Now
 	c := &Courier{options: o, chaining: task.NewLongLock(), machine: m}
 	c.history.Store(council.History(m.council))
 	return c
@@ -124,6 +132,9 @@ func (c *Courier) step(event func(m *machine, now time.Time)) {
 	}
 	for _, r := range out.finished {
 		close(r.finished)
+	}
+	if out.hinted != nil {
+		c.options.Hinted(out.hinted)
 	}
 	if out.lookUp {
 		c.options.LookUp()

@@ -41,6 +41,8 @@ type parcel struct {
 	// copies counts those that were sent and not refused. While it is 0, the transaction can't commit.
 	copies  int
 	refusal *wire.Failure
+	// replayable says that a copy has gone ahead, of which a relay can make any number.
+	replayable bool
 	// original is the abandoned transaction that this one would cancel.
 	original *parcel
 	// orphan is set once the transaction has been abandoned in doubt.
@@ -97,6 +99,9 @@ type deliveries struct {
 	learnedOf ids.Device
 	// heldUntil is when the leader said to come back.
 	heldUntil time.Time
+	// hint is nil once it has been used, until a round is confirmed.
+	hint  *wire.LeaderHint
+	ahead *ahead
 	// appointment is when the leader said that it would take this device's backlog of queued writes.
 	appointment time.Time
 	// busyAt is when the leader last said that long work holds it up.
@@ -230,9 +235,10 @@ func (m *machine) dispatch(now time.Time) {
 	}
 }
 
-func (m *machine) send(now time.Time, d *delivery) {
+// pack makes a copy of the transactions that have no verdict yet, and returns the size of their programs too.
+func (m *machine) pack(d *delivery) (out *wire.Submit, size int) {
 	s := d.submit
-	out := &wire.Submit{
+	out = &wire.Submit{
 		Incarnation: s.GetIncarnation(), Floor: s.GetFloor(), Ordered: s.GetOrdered(), Chain: s.GetChain(), Backlog: s.GetBacklog(),
 		JoinedAt: cmp.Or(s.GetJoinedAt(), m.joinedAt()), DeadlineMs: m.clocks.deadlineMs(d.deadline), Followed: s.GetFollowed(),
 	}
@@ -242,26 +248,42 @@ func (m *machine) send(now time.Time, d *delivery) {
 	if slices.Contains(m.retired, s.GetIncarnation()) {
 		out.Floor = 0
 	}
-	size := 0
+	for i := range d.parcels {
+		if p := &d.parcels[i]; p.pending() {
+			out.Transactions = append(out.Transactions, p.tx)
+			size += len(p.tx.GetProgram())
+		}
+	}
+	return out, size
+}
+
+// depart notes that a delivery is with the leader, or on its way there.
+func (m *machine) depart(now time.Time, d *delivery, lane link.Lane) {
 	for i := range d.parcels {
 		if p := &d.parcels[i]; p.pending() {
 			p.copies, p.refusal = p.copies+1, nil
-			out.Transactions = append(out.Transactions, p.tx)
-			size += len(p.tx.GetProgram())
 		}
 	}
 	if d.sends++; d.sends == 1 {
 		d.aliveAt, m.departed = now, append(m.departed, d)
 	}
-	d.sentTo, d.sentAt, d.lane = m.route.leader, now, wire.LaneFor(size)
+	d.sentTo, d.sentAt, d.lane = m.route.leader, now, lane
 	d.moveTo(&m.flying)
+	m.startWatch(now, d)
+}
+
+func (m *machine) send(now time.Time, d *delivery) {
+	if m.arrivedAhead(now, d) {
+		return
+	}
+	out, size := m.pack(d)
+	m.depart(now, d, wire.LaneFor(size))
 	// A large transaction has no line to go back to, so a refusal for its wait would be final. largeWindow bounds those.
 	out.Patient = now.Sub(d.began) >= patientAfter || m.isOfFixedNumber(now, d) || d.largeBytes() > 0 && m.mayBePatient(now, d)
 	out.Flooded = m.stands(now)
 	out.EarlyFrom = m.earlyFrom(now, d)
-	m.startWatch(now, d)
 	message := Message{To: d.sentTo, Lane: d.lane, Deadline: d.deadline, Envelope: &wire.Envelope{Body: &wire.Envelope_Submit{Submit: out}}}
-	if s.GetOrdered() && d.lane == link.Steady {
+	if out.GetOrdered() && d.lane == link.Steady {
 		message.held = m.answers[d.sentTo].GetUpload()
 	}
 	m.messages = append(m.messages, message)
@@ -269,7 +291,7 @@ func (m *machine) send(now time.Time, d *delivery) {
 
 // verdicts takes the leader's answers.
 func (m *machine) verdicts(now time.Time, from ids.Device, list *wire.Verdicts) {
-	if from != m.route.leader && !council.Has(m.council, from) {
+	if from != m.route.leader && !council.Has(m.council, from) || m.holdsBack(from, list) {
 		return
 	}
 	if hold := time.Duration(list.GetHoldMs()) * time.Millisecond; hold > 0 {
@@ -398,6 +420,7 @@ func (m *machine) giveUp(now time.Time, d *delivery, cause error) {
 func (m *machine) collect(now time.Time, d *delivery, i int) Answer {
 	p := &d.parcels[i]
 	p.delivery, p.InDoubt = nil, p.Verdict == nil && p.copies > 0
+	p.InDoubt = p.InDoubt || p.Verdict == nil && p.replayable
 	delete(m.parcels, d.id(p))
 	switch {
 	case p.InDoubt && !d.submit.GetOrdered() && !p.tx.RunsNothing():

@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
@@ -59,6 +60,8 @@ type output struct {
 	// departed are the deliveries that those messages carry for the first time.
 	departed []*delivery
 	finished []*request
+	// hinted, unless nil, is worth saving.
+	hinted *wire.LeaderHint
 	// lookUp asks for the relays to be asked where the voters are.
 	lookUp bool
 }
@@ -78,6 +81,10 @@ type machine struct {
 	joinedAt func() uint64
 	removed  func() bool
 	mayWrite func() bool
+	// maySendAhead, levelOf and wall, the device's clock, are nil if nothing ever goes ahead.
+	maySendAhead func() bool
+	levelOf      func(ids.Device) level.Level
+	wall         func() time.Time
 	// jitter returns a random duration below its argument.
 	jitter func(time.Duration) time.Duration
 
@@ -123,6 +130,7 @@ func (m *machine) advance(now time.Time) time.Time {
 	}
 	m.dispatch(now)
 	m.probe(now)
+	m.sendAhead(now) // after the probes, which ready the leader for it
 	m.repeatOverdue(now)
 	if len(m.queries)+m.line.Len()+m.parked.Len()+m.flying.Len() == 0 {
 		if m.reviewAt, m.doubt = (time.Time{}), 0; !m.expects(now) {
@@ -228,7 +236,7 @@ func (m *machine) forget() {
 	clear(m.putOffAt)
 	m.confirmed, m.provenUntil, m.clocks = 0, time.Time{}, clocks{}
 	m.forgotten, m.unansweredSince = m.issued, time.Time{}
-	m.window.base = 0
+	m.window.base, m.ahead = 0, nil
 	m.restartSearch()
 	// Suspending drops what was on its way, and the next spell may be over before a check of queued writes would be due.
 	each(&m.flying, func(d *delivery) {

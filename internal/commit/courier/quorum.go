@@ -178,6 +178,7 @@ func (m *machine) elect(now time.Time) {
 			m.prove(m.timeOf(confirmed), m.answers[first].at)
 			m.progressAt = now
 		}
+		m.noteHint()
 		m.measureDelay()
 		m.roundConfirmed(now)
 	}

@@ -88,6 +88,15 @@ func Refuse(send wire.Sender, to ids.Device, m *wire.Submit, reason error) {
 	send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: reply}})
 }
 
+// Miss tells a device that transactions have not been taken, so that it sends them again.
+func Miss(send wire.Sender, to ids.Device, m *wire.Submit) {
+	reply := new(wire.Verdicts)
+	for _, tx := range m.GetTransactions() {
+		reply.Verdicts = append(reply.Verdicts, &wire.Verdict{Incarnation: m.GetIncarnation(), Sequence: tx.GetSequence(), Cancel: tx.GetCancel(), Missing: true})
+	}
+	send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: reply}})
+}
+
 // NotLeading tells a device to look for the leader afresh.
 func NotLeading(send wire.Sender, to ids.Device) {
 	send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: &wire.Verdicts{NotLeading: true}}})

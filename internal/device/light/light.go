@@ -67,7 +67,7 @@ func start(c Config, key ed25519.PrivateKey, id ids.Strand, m *wire.Membership) 
 	self := ids.DeviceOf(key)
 	shared := &member.Device{
 		Key: key, Self: self, Level: network.Level(self), Records: d.records, Network: network, Now: time.Now,
-		Logger: cmp.Or(c.Logger, slog.New(slog.DiscardHandler)), Counts: departures{d},
+		Logger: cmp.Or(c.Logger, slog.New(slog.DiscardHandler)), Counts: departures{d}, TellsUnsent: true,
 	}
 	d.strand = member.Open(shared, id, m, member.Hooks{
 		Changed: d.steward.Kick, Receive: d.route, LookUp: d.contact.LookUp,

@@ -91,7 +91,7 @@ func (d *door) knock(s *slot, a arrival) {
 	}
 	e, _ := a.decode() // a malformed message is dropped in its turn
 	h, rank := &d.readers, min(e.GetProbe().GetWaitedS(), uint32(ranks-1))
-	if e.GetProbe().GetWriting() && rank == 0 {
+	if (e.GetProbe().GetWriting() || e.GetSubmit() != nil) && rank == 0 {
 		h = &d.writers
 	} else if rank > 0 && !d.mayRank(reader{s, a.from}) {
 		rank = uint32(repeats)

@@ -75,7 +75,7 @@ func (n *Node) handle(a arrival) {
 		n.device.Logger.Debug("a malformed message was dropped", "from", from.Short(), "error", err)
 		return
 	}
-	if lane == link.Early && !replayable(e) {
+	if lane == link.Early && !e.MayBeReplayed() {
 		return
 	}
 	n.device.Metrics.Received(e)
@@ -121,11 +121,6 @@ func (n *Node) handle(a arrival) {
 			n.device.Send(from, link.Urgent, id, &wire.Envelope{Body: &wire.Envelope_Unknown{Unknown: new(wire.Unknown)}})
 		}
 	}
-}
-
-// replayable reports whether a message does no harm if a relay repeats it.
-func replayable(e *wire.Envelope) bool {
-	return e.GetProbe() != nil || e.GetPeer() != nil
 }
 
 // sendTickets helps a device that has lost one strand, and so probably all that it shares with this one.

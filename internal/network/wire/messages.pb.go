@@ -1639,7 +1639,9 @@ type Submit struct {
 	// The sender asks for early verdicts. These are the seats of followers that it is in touch with, and that make a majority with the leader.
 	EarlyFrom []uint64 `protobuf:"fixed64,13,rep,packed,name=early_from,json=earlyFrom,proto3" json:"early_from,omitempty"`
 	// More queued writes wait behind these.
-	Followed      bool `protobuf:"varint,130,opt,name=followed,proto3" json:"followed,omitempty"`
+	Followed bool `protobuf:"varint,130,opt,name=followed,proto3" json:"followed,omitempty"`
+	// These queued writes have gone ahead of any proof of a quorum, where a relay can replay them. This copy runs only before that Unix second.
+	Expires       int64 `protobuf:"varint,131,opt,name=expires,proto3" json:"expires,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1770,6 +1772,13 @@ func (x *Submit) GetFollowed() bool {
 		return x.Followed
 	}
 	return false
+}
+
+func (x *Submit) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
 }
 
 type Transaction struct {
@@ -5390,7 +5399,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x06relays\x18\x01 \x03(\tR\x06relays\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\bR\areceipt\x12\x17\n" +
 	"\afor_all\x18\x03 \x01(\bR\x06forAll\x12\x17\n" +
-	"\ato_seat\x18\x04 \x01(\bR\x06toSeat\"\xb3\x03\n" +
+	"\ato_seat\x18\x04 \x01(\bR\x06toSeat\"\xce\x03\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x18\n" +
@@ -5407,7 +5416,8 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\aflooded\x183 \x01(\bR\aflooded\x12\x1d\n" +
 	"\n" +
 	"early_from\x18\r \x03(\x06R\tearlyFrom\x12\x1b\n" +
-	"\bfollowed\x18\x82\x01 \x01(\bR\bfollowed\"\xa7\a\n" +
+	"\bfollowed\x18\x82\x01 \x01(\bR\bfollowed\x12\x19\n" +
+	"\aexpires\x18\x83\x01 \x01(\x03R\aexpires\"\xa7\a\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +

@@ -616,13 +616,83 @@ func (x *LogState) GetLeaptTo() uint64 {
 	return 0
 }
 
+// LeaderHint names the leader that a majority last vouched for, and the Unix second of that by the device's clock.
+type LeaderHint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leader        []byte                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	History       uint64                 `protobuf:"fixed64,3,opt,name=history,proto3" json:"history,omitempty"`
+	At            int64                  `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderHint) Reset() {
+	*x = LeaderHint{}
+	mi := &file_strandline_wire_records_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderHint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderHint) ProtoMessage() {}
+
+func (x *LeaderHint) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_wire_records_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
+func (*LeaderHint) Descriptor() ([]byte, []int) {
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LeaderHint) GetLeader() []byte {
+	if x != nil {
+		return x.Leader
+	}
+	return nil
+}
+
+func (x *LeaderHint) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LeaderHint) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *LeaderHint) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 // Membership is what a node knows of a strand without opening it.
 type Membership struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Relays  []string               `protobuf:"bytes,2,rep,name=relays,proto3" json:"relays,omitempty"`
-	Council *Council               `protobuf:"bytes,3,opt,name=council,proto3" json:"council,omitempty"`
-	Seat    uint64                 `protobuf:"fixed64,4,opt,name=seat,proto3" json:"seat,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	LeaderHint *LeaderHint            `protobuf:"bytes,210,opt,name=leader_hint,json=leaderHint,proto3" json:"leader_hint,omitempty"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Relays     []string               `protobuf:"bytes,2,rep,name=relays,proto3" json:"relays,omitempty"`
+	Council    *Council               `protobuf:"bytes,3,opt,name=council,proto3" json:"council,omitempty"`
+	Seat       uint64                 `protobuf:"fixed64,4,opt,name=seat,proto3" json:"seat,omitempty"`
 	// The disk on which the seat was taken, and the one on which the replica was last known to be current.
 	SeatDisk     uint64 `protobuf:"fixed64,5,opt,name=seat_disk,json=seatDisk,proto3" json:"seat_disk,omitempty"`
 	VerifiedDisk uint64 `protobuf:"fixed64,6,opt,name=verified_disk,json=verifiedDisk,proto3" json:"verified_disk,omitempty"`
@@ -709,7 +779,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_strandline_wire_records_proto_msgTypes[7]
+	mi := &file_strandline_wire_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +791,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_records_proto_msgTypes[7]
+	mi := &file_strandline_wire_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +804,14 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_records_proto_rawDescGZIP(), []int{7}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Membership) GetLeaderHint() *LeaderHint {
+	if x != nil {
+		return x.LeaderHint
+	}
+	return nil
 }
 
 func (x *Membership) GetName() string {
@@ -1102,7 +1179,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_strandline_wire_records_proto_msgTypes[8]
+	mi := &file_strandline_wire_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1191,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_records_proto_msgTypes[8]
+	mi := &file_strandline_wire_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1204,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_records_proto_rawDescGZIP(), []int{8}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Notice) GetFormer() *Council {
@@ -1209,7 +1286,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_strandline_wire_records_proto_msgTypes[9]
+	mi := &file_strandline_wire_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1298,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_records_proto_msgTypes[9]
+	mi := &file_strandline_wire_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1311,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_records_proto_rawDescGZIP(), []int{9}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Session) GetFloor() uint64 {
@@ -1311,7 +1388,7 @@ type PositionRun struct {
 
 func (x *PositionRun) Reset() {
 	*x = PositionRun{}
-	mi := &file_strandline_wire_records_proto_msgTypes[10]
+	mi := &file_strandline_wire_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1400,7 @@ func (x *PositionRun) String() string {
 func (*PositionRun) ProtoMessage() {}
 
 func (x *PositionRun) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_records_proto_msgTypes[10]
+	mi := &file_strandline_wire_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1413,7 @@ func (x *PositionRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionRun.ProtoReflect.Descriptor instead.
 func (*PositionRun) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_records_proto_rawDescGZIP(), []int{10}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PositionRun) GetFirst() uint64 {
@@ -1372,7 +1449,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_strandline_wire_records_proto_msgTypes[11]
+	mi := &file_strandline_wire_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1461,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_records_proto_msgTypes[11]
+	mi := &file_strandline_wire_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1474,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_records_proto_rawDescGZIP(), []int{11}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Outcome) GetSequence() uint64 {
@@ -1492,7 +1569,7 @@ type QueuedWrite struct {
 
 func (x *QueuedWrite) Reset() {
 	*x = QueuedWrite{}
-	mi := &file_strandline_wire_records_proto_msgTypes[12]
+	mi := &file_strandline_wire_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1581,7 @@ func (x *QueuedWrite) String() string {
 func (*QueuedWrite) ProtoMessage() {}
 
 func (x *QueuedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_records_proto_msgTypes[12]
+	mi := &file_strandline_wire_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1594,7 @@ func (x *QueuedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedWrite.ProtoReflect.Descriptor instead.
 func (*QueuedWrite) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_records_proto_rawDescGZIP(), []int{12}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *QueuedWrite) GetIncarnation() uint64 {
@@ -1657,7 +1734,7 @@ type DismissedWrite struct {
 
 func (x *DismissedWrite) Reset() {
 	*x = DismissedWrite{}
-	mi := &file_strandline_wire_records_proto_msgTypes[13]
+	mi := &file_strandline_wire_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1746,7 @@ func (x *DismissedWrite) String() string {
 func (*DismissedWrite) ProtoMessage() {}
 
 func (x *DismissedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_records_proto_msgTypes[13]
+	mi := &file_strandline_wire_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1759,7 @@ func (x *DismissedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissedWrite.ProtoReflect.Descriptor instead.
 func (*DismissedWrite) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_records_proto_rawDescGZIP(), []int{13}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DismissedWrite) GetWrite() *QueuedWrite {
@@ -1777,9 +1854,17 @@ const file_strandline_wire_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\xb0\r\n" +
+	"\x04KEPT\x10\x02\"b\n" +
 	"\n" +
-	"Membership\x12\x12\n" +
+	"LeaderHint\x12\x16\n" +
+	"\x06leader\x18\x01 \x01(\fR\x06leader\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x0e\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\"\xef\r\n" +
+	"\n" +
+	"Membership\x12=\n" +
+	"\vleader_hint\x18\xd2\x01 \x01(\v2\x1b.strandline.wire.LeaderHintR\n" +
+	"leaderHint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06relays\x18\x02 \x03(\tR\x06relays\x122\n" +
 	"\acouncil\x18\x03 \x01(\v2\x18.strandline.wire.CouncilR\acouncil\x12\x12\n" +
@@ -1917,7 +2002,7 @@ func file_strandline_wire_records_proto_rawDescGZIP() []byte {
 }
 
 var file_strandline_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_strandline_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_strandline_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_strandline_wire_records_proto_goTypes = []any{
 	(LogState_Divergence)(0), // 0: strandline.wire.LogState.Divergence
 	(*Batch)(nil),            // 1: strandline.wire.Batch
@@ -1927,46 +2012,48 @@ var file_strandline_wire_records_proto_goTypes = []any{
 	(*Seat)(nil),             // 5: strandline.wire.Seat
 	(*SeatChange)(nil),       // 6: strandline.wire.SeatChange
 	(*LogState)(nil),         // 7: strandline.wire.LogState
-	(*Membership)(nil),       // 8: strandline.wire.Membership
-	(*Notice)(nil),           // 9: strandline.wire.Notice
-	(*Session)(nil),          // 10: strandline.wire.Session
-	(*PositionRun)(nil),      // 11: strandline.wire.PositionRun
-	(*Outcome)(nil),          // 12: strandline.wire.Outcome
-	(*QueuedWrite)(nil),      // 13: strandline.wire.QueuedWrite
-	(*DismissedWrite)(nil),   // 14: strandline.wire.DismissedWrite
-	(*Council)(nil),          // 15: strandline.wire.Council
-	(*Claim)(nil),            // 16: strandline.wire.Claim
-	(*Close)(nil),            // 17: strandline.wire.Close
-	(*Failure)(nil),          // 18: strandline.wire.Failure
-	(*Transaction)(nil),      // 19: strandline.wire.Transaction
-	(*Verdict)(nil),          // 20: strandline.wire.Verdict
+	(*LeaderHint)(nil),       // 8: strandline.wire.LeaderHint
+	(*Membership)(nil),       // 9: strandline.wire.Membership
+	(*Notice)(nil),           // 10: strandline.wire.Notice
+	(*Session)(nil),          // 11: strandline.wire.Session
+	(*PositionRun)(nil),      // 12: strandline.wire.PositionRun
+	(*Outcome)(nil),          // 13: strandline.wire.Outcome
+	(*QueuedWrite)(nil),      // 14: strandline.wire.QueuedWrite
+	(*DismissedWrite)(nil),   // 15: strandline.wire.DismissedWrite
+	(*Council)(nil),          // 16: strandline.wire.Council
+	(*Claim)(nil),            // 17: strandline.wire.Claim
+	(*Close)(nil),            // 18: strandline.wire.Close
+	(*Failure)(nil),          // 19: strandline.wire.Failure
+	(*Transaction)(nil),      // 20: strandline.wire.Transaction
+	(*Verdict)(nil),          // 21: strandline.wire.Verdict
 }
 var file_strandline_wire_records_proto_depIdxs = []int32{
 	1,  // 0: strandline.wire.Run.rests:type_name -> strandline.wire.Batch
 	5,  // 1: strandline.wire.Config.seats:type_name -> strandline.wire.Seat
-	15, // 2: strandline.wire.Config.councils:type_name -> strandline.wire.Council
-	15, // 3: strandline.wire.SeatChange.council:type_name -> strandline.wire.Council
+	16, // 2: strandline.wire.Config.councils:type_name -> strandline.wire.Council
+	16, // 3: strandline.wire.SeatChange.council:type_name -> strandline.wire.Council
 	0,  // 4: strandline.wire.LogState.divergence:type_name -> strandline.wire.LogState.Divergence
-	15, // 5: strandline.wire.Membership.council:type_name -> strandline.wire.Council
-	16, // 6: strandline.wire.Membership.claims:type_name -> strandline.wire.Claim
-	9,  // 7: strandline.wire.Membership.notices:type_name -> strandline.wire.Notice
-	17, // 8: strandline.wire.Membership.closed:type_name -> strandline.wire.Close
-	15, // 9: strandline.wire.Membership.gone_back_from:type_name -> strandline.wire.Council
-	8,  // 10: strandline.wire.Membership.unproven:type_name -> strandline.wire.Membership
-	15, // 11: strandline.wire.Notice.former:type_name -> strandline.wire.Council
-	15, // 12: strandline.wire.Notice.recovery:type_name -> strandline.wire.Council
-	12, // 13: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
-	11, // 14: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
-	18, // 15: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
-	18, // 16: strandline.wire.Outcome.failed_part:type_name -> strandline.wire.Failure
-	19, // 17: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
-	20, // 18: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
-	13, // 19: strandline.wire.DismissedWrite.write:type_name -> strandline.wire.QueuedWrite
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	8,  // 5: strandline.wire.Membership.leader_hint:type_name -> strandline.wire.LeaderHint
+	16, // 6: strandline.wire.Membership.council:type_name -> strandline.wire.Council
+	17, // 7: strandline.wire.Membership.claims:type_name -> strandline.wire.Claim
+	10, // 8: strandline.wire.Membership.notices:type_name -> strandline.wire.Notice
+	18, // 9: strandline.wire.Membership.closed:type_name -> strandline.wire.Close
+	16, // 10: strandline.wire.Membership.gone_back_from:type_name -> strandline.wire.Council
+	9,  // 11: strandline.wire.Membership.unproven:type_name -> strandline.wire.Membership
+	16, // 12: strandline.wire.Notice.former:type_name -> strandline.wire.Council
+	16, // 13: strandline.wire.Notice.recovery:type_name -> strandline.wire.Council
+	13, // 14: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
+	12, // 15: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
+	19, // 16: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
+	19, // 17: strandline.wire.Outcome.failed_part:type_name -> strandline.wire.Failure
+	20, // 18: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
+	21, // 19: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
+	14, // 20: strandline.wire.DismissedWrite.write:type_name -> strandline.wire.QueuedWrite
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_strandline_wire_records_proto_init() }
@@ -1976,15 +2063,15 @@ func file_strandline_wire_records_proto_init() {
 	}
 	file_strandline_wire_history_proto_init()
 	file_strandline_wire_messages_proto_init()
-	file_strandline_wire_records_proto_msgTypes[9].OneofWrappers = []any{}
-	file_strandline_wire_records_proto_msgTypes[13].OneofWrappers = []any{}
+	file_strandline_wire_records_proto_msgTypes[10].OneofWrappers = []any{}
+	file_strandline_wire_records_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_wire_records_proto_rawDesc), len(file_strandline_wire_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,6 +16,8 @@ import (
 func (s *Seat) ReceiveSubmit(from ids.Device, m *wire.Submit) {
 	switch q := s.sequencer.Load(); {
 	case len(m.GetTransactions()) > protocol.MaxWindow:
+	case m.HasExpired(s.Device.Now()):
+		sequencer.Miss(s.Send, from, m)
 	case q == nil:
 		sequencer.Refuse(s.Send, from, m, sequencer.ErrNotLeading)
 	case s.Replica.Full():

@@ -30,6 +30,8 @@ type Device struct {
 	Uptime func() uptime.Reading
 	// Hidden says that members must not learn the device's address, so that it calls no relay on a mere member's word.
 	Hidden bool
+	// TellsUnsent says that the application can ask which queued writes have never left, so that none leaves without proof of a quorum.
+	TellsUnsent bool
 	// CallSelf serves a voter's calls to itself. It is nil on a device that never votes.
 	CallSelf func(ctx context.Context, strand ids.Strand, call *wire.Call, promised Promise) (*wire.Reply, error)
 	// Panicked, unless nil, is told of a panic in a strand's tasks or background work, which otherwise ends the process. It must not block.

@@ -31,13 +31,13 @@ type Strand struct {
 	Log     *slog.Logger
 	Courier *courier.Courier
 
-	hooks      Hooks
-	keeper     Keeper
-	record     record
-	outline    atomic.Pointer[outline]
-	outlinedAt atomic.Int64 // in Unix seconds
-	probing    atomic.Bool
-	tasks      loop.Owner
+	hooks            Hooks
+	keeper           Keeper
+	record           record
+	outline          atomic.Pointer[outline]
+	outlinedAt       atomic.Int64 // in Unix seconds
+	probing, hinting atomic.Bool
+	tasks            loop.Owner
 	// neededAt is the Unix second of the last call of NoteNeed.
 	neededAt atomic.Int64
 }
@@ -75,6 +75,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, hooks Hooks, keeper Keep
 	}
 	s.Courier = courier.New(courier.Options{
 		Paths: d.Network, Now: d.Now, Mismatch: s.mismatch, MayWrite: s.mayWrite, Panicked: s.Panicked,
+		Hint: m.GetLeaderHint(), Hinted: s.noteHint, MaySendAhead: s.maySendAhead, Level: d.Network.Level,
 		Strand: id, Send: s.Post, Repeat: d.Network.Repeat, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.Membership().GetJoinedAt() },
 		Removed: s.Removed, Learned: s.learned, Heard: hooks.Heard, Crowded: s.isCrowded, LookUp: hooks.LookUp, Advice: s.advice,
 	})
