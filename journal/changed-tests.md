@@ -663,3 +663,4 @@ That reader also judged the forms that earlier second readers had written in pla
 | `vouch.txtar` kills the node that must then wait, where it stopped it cleanly. It also demands that a clean stop needs no word | Not yet read |
 | `TestAHostForgetsTheSleepersThatItHasNoRoomFor` demanded that the sleeper used longest ago be the one forgotten. Sleepers are now folded, and any of them may make room, so it demands that two of three are kept, and that all three then reach the host, where it asked that of one | Not yet read |
 | `TestDropCutsRequestsThatAreWaiting` and `TestPagesGoUncompressedOnlyWhenWorkersAreScarce` occupied the donor's own workers, which are gone. They now occupy the one core of a stand-in for the budget, with the same timing and demands | Not yet read |
+| `TestAWokenPhonePaysInAFewPacketsAndAsQuicklyWithAFollowerDead` allowed 6 packets, and failed one run in nine: where the keys put three voters at three relays and the phone asks all, a letter and a reply for each and for the payment are 8. It now allows those 8 | Not yet read |

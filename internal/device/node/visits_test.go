@@ -76,7 +76,8 @@ func (v *village) followers() []*device {
 
 func TestAWokenPhonePaysInAFewPacketsAndAsQuicklyWithAFollowerDead(t *testing.T) {
 	runVillage(t, func(v *village) {
-		if took, packets, err := v.pay(); err != nil || took > wokenPayment || packets > 6 {
+		// It may ask all three voters, and these are no hubs, so each may be at another relay.
+		if took, packets, err := v.pay(); err != nil || took > wokenPayment || packets > 2*3+2 {
 			v.Errorf("from sleep it took %v and %d packets: %v", took, packets, err)
 		}
 		for _, dead := range v.followers() {
