@@ -189,7 +189,7 @@ func (p *Pool) Status(ctx context.Context) (PoolStatus, error) {
 
 // stateOf asks a host what it waits for. Whether it answers is also all that is known of its health, if the table is stale.
 func (p *Pool) stateOf(ctx context.Context, table *pool.Table, host ids.Device, stale bool) (pool.State, *HostWait) {
-	state, within := table.State(table.Host(host)), timing.Answer
+	state, within := table.State(table.Host(host)), timing.Patience
 	if !stale && !table.Well(table.Host(host)) {
 		return state, nil
 	} else if !stale {

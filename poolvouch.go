@@ -72,9 +72,9 @@ func (p *Pool) Vouch(ctx context.Context) (PoolVouching, error) {
 }
 
 func (p *Pool) vouchFor(ctx context.Context, host ids.Device) HostVouching {
-	waits, err := p.ask(ctx, host, 0, timing.Patience)
+	waits, err := p.ask(ctx, host, 0, 2*timing.Patience)
 	result := HostVouching{Device: host.String(), Answered: !errors.Is(err, errSilentHost)}
-	if err == nil && waits.GetStrands() > 0 {
+	if err == nil { // a host that has only just started may have waits that it has yet to count
 		waits, err = p.ask(ctx, host, waits.GetRun(), timing.Call)
 	}
 	if result.Vouched, result.Refused = int(waits.GetVouched()), waits.GetRefusal(); err != nil && result.Answered {

@@ -58,6 +58,8 @@ func TestAKeeperEndsTheWaitsOfABlackoutThatKillsAHost(t *testing.T) {
 	inPool(t, unnamed(4), func(w *world) {
 		admin := w.found(8)
 		w.within(time.Minute, "the strands are whole", w.whole)
+		w.keeper.start()
+		must(must(w.keeper.Pool("commons")).Status(w.Context())) // which leaves it a session with each host, for the blackout to end
 		dead := w.blackOut(func() {})
 		status := w.status()
 		for _, h := range status.Hosts {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,9 +28,25 @@ import (
 // vouchesAtOnce is large, since each may first spend some seconds on a roll call.
 const vouchesAtOnce = 256
 
+const firstPatience = 300 * time.Millisecond
+
 // AskHost returns what one of a pool's hosts is waiting for. If run is that of an earlier answer, it vouches for that run first.
 func (n *Node) AskHost(ctx context.Context, own *strand.Strand, host ids.Device, run uint64) (*wire.Waits, error) {
-	reply, err := n.device.Call(ctx, host, link.Urgent, own.ID(), &wire.Call{Request: &wire.Call_PoolWaits{PoolWaits: run}}, nil)
+	errand, stores := ids.NewStrand(), []ids.Device{host} // it is sought as a voter is, though it may be none of the pool's own
+	n.device.Network.SetCircle(errand, link.Circle{Relays: own.Membership().GetRelays(), Peers: stores, Stores: stores})
+	defer n.device.Network.DropCircle(errand)
+	// A host that has restarted never gets what is sent in a session from before. So the question is repeated, ever more slowly.
+	patience := firstPatience
+	if run != 0 {
+		patience = serveTimeout // an answer has ended any such session
+	}
+	var reply *wire.Reply
+	err := context.DeadlineExceeded
+	for ; reply == nil && errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil; patience *= 2 {
+		attempt, cancel := context.WithTimeout(ctx, patience)
+		reply, err = n.device.Call(attempt, host, link.Urgent, own.ID(), &wire.Call{Request: &wire.Call_PoolWaits{PoolWaits: run}}, nil)
+		cancel()
+	}
 	if reply != nil && host != n.device.Self && n.device.Network.Level(host) < level.Ledger {
 		return nil, failure.New(failure.UpgradeRequired, "the host's program is too old to take a keeper's word; its operator can run `strandline vouch`")
 	} else if err != nil {
@@ -57,14 +75,14 @@ func (n *Node) serveWaits(ctx context.Context, asked *strand.Strand, from ids.De
 	case run != 0 && run != n.device.Witness.Run():
 		return nil, failure.New(failure.CatchingUp, "the host has restarted meanwhile; try again")
 	}
-	if err := n.AwaitAllOpen(ctx, false); err != nil {
-		return nil, err
-	}
 	waiting := func() []*strand.Strand {
 		return n.waitingStrands(func(s *slot) bool { return s.id == own.ID() || s.facts().AsGuest().Pool == own.ID() })
 	}
 	waits := &wire.Waits{Run: n.device.Witness.Run()}
 	if run != 0 {
+		if err := n.AwaitAllOpen(ctx, false); err != nil {
+			return nil, err
+		}
 		vouchFromAfar(ctx, waiting(), waits)
 	}
 	for _, s := range waiting() {

@@ -115,9 +115,7 @@ func (a *app) showPool(status strandline.PoolStatus) error {
 		table.Add(short(h.Device), h.Site, h.State, fmt.Sprint(h.Strands), fmt.Sprint(h.Capacity), humanize.Bytes(uint64(h.Bytes)), humanize.Bytes(uint64(h.Room)))
 	}
 	defer a.note("\nApps use this address:\n%s", status.Address)
-	if waits := describeWaits(status); waits != "" {
-		defer a.note("\n%sBring those back. Or, if no waiting host's disk was restored, rolled back or cloned, a keeper can say so with `strandline pool vouch %s`.", waits, status.Name)
-	}
+	defer a.noteWaits(status)
 	if status.Stale {
 		defer a.note("\nThis list is stale, since no majority of the pool answers. Until one does, it takes no new strand and replaces no host.")
 	} else if status.Paused {

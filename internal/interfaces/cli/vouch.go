@@ -72,7 +72,7 @@ func (a *app) poolVouchCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				if err := a.confirm(ctx, agreed, describeWaits(status)+poolVouchWarning); err != nil {
+				if err := a.confirm(ctx, agreed, strings.Join(append(describeWaits(status), poolVouchWarning), "\n")); err != nil {
 					return err
 				}
 			}
@@ -92,24 +92,32 @@ func (a *app) poolVouchCommand() *cobra.Command {
 }
 
 // describeWaits has a line for each host that waits.
-func describeWaits(status strandline.PoolStatus) string {
-	var lines strings.Builder
+func describeWaits(status strandline.PoolStatus) (lines []string) {
 	for _, h := range status.Hosts {
 		if h.Waiting == nil {
 			continue
 		}
-		fmt.Fprintf(&lines, "Host %s has restarted, and waits in %s", short(h.Device), screen.Count(h.Waiting.Strands, "strand"))
-		joint := " for "
+		line, joint := fmt.Sprintf("Host %s has restarted, and waits in %s", short(h.Device), screen.Count(h.Waiting.Strands, "strand")), " for "
 		for _, d := range h.Waiting.Devices {
-			lines.WriteString(joint + short(d))
-			joint = " and "
+			line, joint = line+joint+short(d), " and "
 		}
 		if len(h.Waiting.Relays) > 0 {
-			fmt.Fprintf(&lines, ", or for the relays %q", h.Waiting.Relays)
+			line += ", or for the relays " + screen.Safe(strings.Join(h.Waiting.Relays, " and "))
 		}
-		lines.WriteString(".\n")
+		lines = append(lines, line+".")
 	}
-	return lines.String()
+	return lines
+}
+
+// noteWaits also says how to end them.
+func (a *app) noteWaits(status strandline.PoolStatus) {
+	if waits := describeWaits(status); waits != nil {
+		a.note("")
+		for _, line := range waits {
+			a.note("%s", line)
+		}
+		a.note("Bring those back. Or, if no waiting host's disk was restored, rolled back or cloned, a keeper can say so with `strandline pool vouch %s`.", status.Name)
+	}
 }
 
 func (a *app) showPoolVouching(v strandline.PoolVouching) error {
@@ -120,7 +128,7 @@ func (a *app) showPoolVouching(v strandline.PoolVouching) error {
 			table.Add(short(h.Device), "did not answer")
 		case h.Refused != "":
 			table.Add(short(h.Device), "refused")
-			defer a.note("\nHost %s %s, and refused in others: %q", short(h.Device), votes, h.Refused)
+			defer a.note("\nHost %s %s, and refused in others: %s.", short(h.Device), votes, h.Refused)
 		case h.Vouched == 0:
 			table.Add(short(h.Device), "was not waiting")
 		default:
