@@ -53,6 +53,31 @@ Leaving such a seat in doubt would have made every clean restart wait for all it
 
 A keeper can't see the machines. So a host takes `pool vouch` only if a relay has shown its mark and its disk id is unchanged. It goes by its own copy of the pool's roster, so a keeper whose removal it has not heard of is obeyed.
 
+The first `pool vouch` missed a host on real processes, though its tests passed. The keeper still had a session from before the blackout, in which the one question was lost. The pool's own voters are probed anyway, so only the others were hit, and the test's keeper had just started. It now repeats the question, and the test's keeper stays on.
+
+## How it was checked
+
+| Check | Result |
+|---|---|
+| The model's quick searches, and those with clones, lying relays, the slate and a stop cut short | Safe in 8 searches, of 28 million states. Each of 13 weaker rules, and both stated limits, loses a commit or gives a stale read |
+| The other nine searches of `-thorough` | Safe for the prototype's rule. They have not been repeated with the changes above |
+| The simulator's plants `seal-spent-twice`, `seal-of-one-relay`, `slate-proves-sealed` and `never-seals` | Caught at seeds 10, 25, 61 and 9. The first three lose an acknowledged commit |
+
+The simulator's relays lie. The fault lab's only go back, which has the same effect on a seal.
+
+## Two waits that are left
+
+After a power cut, [four or six voters](restarts.md#four-and-six-voters) still wait for one that is away, and one of five can still be caught [between two seats](restarts.md#two-waits-that-stay). Clean reboots meet neither.
+
+One rule would end both: a roll call that needs only enough proved voters to meet every majority, which is two of four, or three of five or six. The voter would then never leave its seat. By argument alone, it also needs these:
+
+- Each who answers moves to a later term. Or an absent leader could add their acknowledgements to one that the seat has forgotten, and so could a device that waits for an early verdict.
+- A candidate that learns of such a claim drops the seat's vote.
+- The absent voter is known to have applied the last change of voters.
+- Every voter has a release that does all that.
+
+It has not been built. It changes how votes are counted, and the model has no fifth voter to check it with.
+
 ## What it costs
 
 Commits pay nothing. A stop takes two round trips and a sync at each relay, beside its last mark, and 2 s if none answers. A start takes one.

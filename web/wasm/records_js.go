@@ -30,7 +30,7 @@ func loadRecords() *records {
 	mirror := r.Memory.NewBatch()
 	for i := range entries.Length() {
 		key := bytesOf(entries.Index(i).Index(0))
-		if value, sound := unseal(entries.Index(i).Index(1)); sound {
+		if value, sound := withoutChecksum(entries.Index(i).Index(1)); sound {
 			mirror.Set(key, value)
 		} else { // it counts as lost, and the next batch deletes it
 			r.doubtful[string(key)] = true
@@ -58,7 +58,7 @@ func (b *batch) Set(key, value []byte) {
 	b.spans = append(b.spans, span{string(key), string(key) + "\x00"})
 	b.set = append(b.set, slices.Clone(key))
 	b.mirror.Set(key, value)
-	b.changes = append(b.changes, object{"key": bytesTo(key), "value": seal(value)})
+	b.changes = append(b.changes, object{"key": bytesTo(key), "value": withChecksum(value)})
 }
 
 func (b *batch) Delete(key []byte) { b.DeleteRange(key, append(slices.Clip(key), 0)) }

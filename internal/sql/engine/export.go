@@ -40,7 +40,7 @@ func export(ctx context.Context, mark Mark, path string, fill func(io.Writer) er
 		if err != nil {
 			return err
 		}
-		return mark.sealFile(partial)
+		return mark.imprintFile(partial)
 	}
 	return Replacement{Verb: "export", Kind: "a SQLite database", Magic: sqliteMagic, Fill: fill, finish: finish}.At(ctx, path)
 }

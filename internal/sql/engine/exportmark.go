@@ -34,7 +34,7 @@ const markTable = "strand_export"
 // These are offsets in the file's header. The second repeats the first, to say that the header's count of pages holds.
 const changeCounter, validFor = 24, 92
 
-func (m Mark) seal() []byte {
+func (m Mark) imprint() []byte {
 	fields := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, m.Position), m.Tenure)
 	return binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(fields)|1<<31) // which no copy reaches by counting
 }
@@ -48,8 +48,8 @@ func (f *plainFile) writeMark(m Mark) error {
 		FROM pragma_user_version, pragma_application_id`, markTable, int64(m.Position), int64(m.Tenure)))
 }
 
-// sealFile must follow SQLite's last write to an export.
-func (m Mark) sealFile(path string) error {
+// imprintFile must follow SQLite's last write to an export.
+func (m Mark) imprintFile(path string) error {
 	if m == (Mark{}) {
 		return nil
 	}
@@ -57,8 +57,8 @@ func (m Mark) sealFile(path string) error {
 	if err != nil {
 		return err
 	}
-	_, first := file.WriteAt(m.seal(), changeCounter)
-	_, second := file.WriteAt(m.seal(), validFor)
+	_, first := file.WriteAt(m.imprint(), changeCounter)
+	_, second := file.WriteAt(m.imprint(), validFor)
 	sum, err := checksumOf(file)
 	if err == nil {
 		_, err = file.WriteAt(sum, cookieAt)
@@ -76,9 +76,9 @@ func (f *plainFile) readMark() (m Mark) {
 	return m
 }
 
-// seals reports whether a file's header shows that it is unchanged since it got the mark.
-func (m Mark) seals(header string) bool {
-	return len(header) >= validFor && strings.HasPrefix(header[changeCounter:], string(m.seal()))
+// isImprintedOn reports whether a file's header shows that it is unchanged since it got the mark.
+func (m Mark) isImprintedOn(header string) bool {
+	return len(header) >= validFor && strings.HasPrefix(header[changeCounter:], string(m.imprint()))
 }
 
 // settleDump gives a file that a script has built the settings that its mark repeats, unless the script has set them itself.

@@ -13,7 +13,7 @@ import (
 )
 
 // An export may lie on a disk for years, and SQLite can't tell a damaged value from a true one. So the file bears a checksum,
-// in its header's schema cookie, which may have any value. That counts only while the seal shows that nobody has edited it.
+// in its header's schema cookie, which may have any value. That counts only while the imprint shows that nobody has edited it.
 
 // These are offsets in the file's header.
 const journalModeAt, pageCountAt, cookieAt, headerSize = 18, 28, 40, 100
@@ -70,7 +70,7 @@ func (f *plainFile) isChecksummed() bool {
 // any edit, but SQLite has then begun its cookie afresh.
 func (f *plainFile) isUnchanged(header string) bool {
 	const fewChanges = 1 << 10
-	if !f.readMark().seals(header) {
+	if !f.readMark().isImprintedOn(header) {
 		return false
 	}
 	cookie := binary.BigEndian.Uint32([]byte(header[cookieAt:]))

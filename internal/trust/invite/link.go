@@ -103,7 +103,7 @@ func (l Link) encode(prefix string, m *invitepb.Link) string {
 		}
 	}
 	body, _ := proto.MarshalOptions{}.MarshalAppend([]byte{version}, m) // fails only on invalid UTF-8
-	return seal(prefix, body)
+	return armor(prefix, body)
 }
 
 // Parse reads a link, forgiving what pasting does to it. Its errors never repeat the text.
@@ -126,7 +126,7 @@ func Parse(text string) (Link, error) {
 
 // parse reads a link or an address. It returns nil if the text has nothing with that prefix.
 func parse(prefix, text string) (*Link, error) {
-	body, err := unseal(prefix, text)
+	body, err := unarmor(prefix, text)
 	if body == nil {
 		return nil, err
 	}

@@ -104,8 +104,8 @@ func TestErrorsNameTheCause(t *testing.T) {
 		"":                                          "not an invitation link",
 		"https://example.org":                       "not an invitation link",
 		sample().String()[:100]:                     "cut short",
-		seal(linkPrefix, []byte{2, 1, 2, 3}):        "upgrade",
-		seal(linkPrefix, []byte{version}):           "malformed",
+		armor(linkPrefix, []byte{2, 1, 2, 3}):       "upgrade",
+		armor(linkPrefix, []byte{version}):          "malformed",
 		strings.Repeat("a", 70_000):                 "too long",
 	} {
 		if _, err := Parse(text); err == nil || !strings.Contains(err.Error(), want) {
@@ -115,11 +115,11 @@ func TestErrorsNameTheCause(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	body, _ := unseal(linkPrefix, sample().String())
+	body, _ := unarmor(linkPrefix, sample().String())
 	f.Add(body)
 	f.Add([]byte(sample().String()))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		for _, text := range []string{string(b), seal(linkPrefix, b)} { // sealing lets the fuzzer past the checksum
+		for _, text := range []string{string(b), armor(linkPrefix, b)} { // armoring lets the fuzzer past the checksum
 			l, err := Parse(text)
 			if err != nil {
 				if !errors.Is(err, failure.InviteInvalid) {

@@ -12,14 +12,14 @@ import (
 
 const maxText = 64 << 10
 
-// seal writes the prefix, and then in base32 the body and its CRC-32.
-func seal(prefix string, body []byte) string {
+// armor writes the prefix, and then in base32 the body and its CRC-32.
+func armor(prefix string, body []byte) string {
 	return prefix + ids.Encoding.EncodeToString(binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body)))
 }
 
-// unseal finds what [seal] wrote in a text as it was pasted, which may be a whole message.
+// unarmor finds what [armor] wrote in a text as it was pasted, which may be a whole message.
 // It returns nil if the prefix is not there, and otherwise a body that is not empty.
-func unseal(prefix, text string) (body []byte, err error) {
+func unarmor(prefix, text string) (body []byte, err error) {
 	if len(text) > maxText {
 		return nil, invalid("the text is too long to be a link")
 	}

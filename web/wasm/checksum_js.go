@@ -10,11 +10,11 @@ import (
 // Chromium keeps a large value in a file with no checksum. IndexedDB stores the whole buffer behind a view, so ours goes
 // there, after the view's end. A tab of an earlier release then reads the value as ever, and writes its own with none.
 
-func seal(value []byte) js.Value {
+func withChecksum(value []byte) js.Value {
 	return bytesTo(binary.BigEndian.AppendUint32(slices.Clip(value), crc32.ChecksumIEEE(value))).Call("subarray", 0, len(value))
 }
 
-func unseal(view js.Value) (value []byte, sound bool) {
+func withoutChecksum(view js.Value) (value []byte, sound bool) {
 	if !view.InstanceOf(uint8Array) {
 		return nil, false
 	}
