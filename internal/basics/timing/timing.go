@@ -93,10 +93,24 @@ const (
 	ShedAfter = 100 * time.Millisecond
 	// ShedStep is the wait at which bulk is then dropped. Each class above it gets a step more.
 	ShedStep = 8 * time.Millisecond
-	// Swamped is how long a relay tells callers that a device's socket overflows, once the device has said so.
-	Swamped = 600 * time.Millisecond
 	// CappedQueue is the longest that a packet waits for its share of a bandwidth cap.
 	CappedQueue = 100 * time.Millisecond
+)
+
+// Admission, which docs/formats/visits.md describes.
+const (
+	// Visit is how long a relay's admission outlasts the last ask. Proof of a quorum is shorter, so no transaction is a first ask.
+	Visit = Answer
+	// GrantLife is how long a host's credit holds its visitors back.
+	GrantLife = time.Second
+	// LineWait is how long a relay holds a visit for which there is no credit.
+	LineWait = 300 * time.Millisecond
+	// SlowResend is the least time between two tries to a host that is said to be slow.
+	SlowResend = 2 * LineWait
+	// RelayWord is how long one relay can keep a device from a host.
+	RelayWord = Search / 2
+	// ComeBack is how long a host still counts as busy once a wait for it has ended. By then it has answered, or the relay has.
+	ComeBack = 1500 * time.Millisecond
 )
 
 // Earlier returns the earlier of two deadlines, where the zero time is none.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/trust/council"
 )
@@ -35,7 +34,7 @@ func (m *machine) putOff(now time.Time, by ids.Device) {
 
 // isBusy believes a voter for one search, so that a request which begins in an outage still ends as soon.
 func (m *machine) isBusy(now time.Time, d ids.Device) bool {
-	return now.Sub(task.Later(m.putOffAt[d], m.paths.TurnedAway(d))) < timing.Search
+	return now.Sub(m.putOffAt[d]) < timing.Search || now.Before(m.paths.BusyUntil(d))
 }
 
 // onlyBusy reports whether some voters are busy, and make a majority with those that have answered, however slowly.

@@ -50,8 +50,6 @@ type Options struct {
 	Heard func(from ids.Device, s *wire.Standing)
 	// LookUp asks the relays for the strand's storage members, and passes them to Introduce. It must not block.
 	LookUp func()
-	// Crowded reports whether a relay has just made this device wait its turn.
-	Crowded func() bool
 	// Advice, unless it is nil or empty, says what the user can do about a missing majority.
 	Advice func() string
 	// Mismatch, unless it is nil or returns nil, gives the error for a majority that is missing only for want of an upgrade.
@@ -157,8 +155,7 @@ func (c *Courier) arm(now, wake time.Time) {
 }
 
 func (c *Courier) tick() {
-	crowded := c.options.Crowded()
-	c.step(func(m *machine, _ time.Time) { c.armed, m.crowded = time.Time{}, crowded })
+	c.step(func(*machine, time.Time) { c.armed = time.Time{} })
 }
 
 // look reads the machine's state.

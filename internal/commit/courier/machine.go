@@ -3,6 +3,7 @@ package courier
 import (
 	"container/list"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -38,7 +39,7 @@ type Paths interface {
 	Estimate(peer ids.Device) link.Estimate
 	Delay(peer ids.Device) time.Duration
 	Heard(peer ids.Device) time.Time
-	TurnedAway(peer ids.Device) time.Time
+	BusyUntil(peer ids.Device) time.Time
 }
 
 // Message is an envelope and how it is to travel. The fields after To are those of [link.Message].
@@ -48,6 +49,7 @@ type Message struct {
 	Lane     link.Lane
 	Deadline time.Time
 	Key      uint64
+	Awaited  *atomic.Bool
 	// held, unless nil, says that the Submit is to go in parts, and which of those the leader has.
 	held *wire.Upload
 }
@@ -97,8 +99,6 @@ type machine struct {
 
 	// delay is the round trip to the leader and to a majority, as the network last gave it.
 	delay time.Duration
-	// crowded says that a relay has just made this device wait its turn.
-	crowded bool
 	// putOffAt is when each voter last said that it had no time for a probe. It is nil until one has.
 	putOffAt map[ids.Device]time.Time
 	reviewAt time.Time
@@ -114,7 +114,7 @@ type machine struct {
 func newMachine(now time.Time, mark uint64, voters *wire.Council) *machine {
 	return &machine{
 		quorum:     quorum{council: voters, answers: map[ids.Device]answer{}},
-		rounds:     rounds{born: now, mark: mark, probed: map[ids.Device]probed{}},
+		rounds:     rounds{born: now, awaited: new(atomic.Bool), mark: mark, probed: map[ids.Device]probed{}},
 		deliveries: deliveries{parcels: map[parcelID]*parcel{}, window: window{size: firstWindow}},
 	}
 }
@@ -132,7 +132,8 @@ func (m *machine) advance(now time.Time) time.Time {
 	m.probe(now)
 	m.sendAhead(now) // after the probes, which ready the leader for it
 	m.repeatOverdue(now)
-	if len(m.queries)+m.line.Len()+m.parked.Len()+m.flying.Len() == 0 {
+	awaited := len(m.queries)+m.line.Len()+m.parked.Len()+m.flying.Len() > 0
+	if m.awaited.Store(awaited || m.expects(now)); !awaited {
 		if m.reviewAt, m.doubt = (time.Time{}), 0; !m.expects(now) {
 			return time.Time{}
 		}
@@ -188,11 +189,7 @@ func (m *machine) searchEnds(began time.Time) time.Time {
 	if m.relayAwaitedAt.After(began) {
 		began = earliest(m.relayAwaitedAt, began.Add(timing.Pursuit-timing.Search))
 	}
-	end := began.Add(timing.Search)
-	if m.crowded {
-		end = end.Add(crowdPatience)
-	}
-	return end
+	return began.Add(timing.Search)
 }
 
 // noQuorum explains a search that has failed.
@@ -200,9 +197,6 @@ func (m *machine) noQuorum(now time.Time) error {
 	answered := m.answered(now)
 	answering, voters := len(answered), len(m.council.GetDevices())
 	switch room := m.room(now); {
-	case m.crowded:
-		return failure.New(failure.NoQuorum,
-			"a relay is letting in a crowd, and no majority has been reached yet; this device is still in line, so try again")
 	case room.full > 0:
 		return room.failure(failure.NoQuorum)
 	case m.isUnwitnessed(now):

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -38,6 +39,8 @@ type rounds struct {
 	born time.Time
 	// A probe carries its round plus mark. That is random, so answers to an earlier run of the node match nothing.
 	mark uint64
+	// awaited tells the network whether any request still waits for the answers to the rounds that were sent for requests.
+	awaited *atomic.Bool
 	// issued is the latest round of any kind, and asked the latest that was sent for a request.
 	// Answers to rounds up to forgotten are ignored.
 	issued, asked, forgotten round
@@ -177,6 +180,9 @@ func (m *machine) stillQuickest(voters []ids.Device) bool {
 func (m *machine) askFor(now time.Time, voters []ids.Device, need wire.Probe_Need, worthAsking func(ids.Device) bool) {
 	targets := slices.DeleteFunc(slices.Clone(voters), func(d ids.Device) bool { return !worthAsking(d) })
 	m.asked, m.partial = m.sendRound(now, targets, need), len(targets) < len(voters)
+	for i := range targets {
+		m.messages[len(m.messages)-1-i].Awaited = m.awaited
+	}
 }
 
 // isDelivering reports whether the network may still be trying to bring a voter its latest probe.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/council"
@@ -27,7 +28,7 @@ import (
 //	flowing                             other strands' messages are always on their way, and are answered
 //	busy V; no-call V                   V has had no time for a probe; for a handshake
 //	write [n=N] [deadline=D] [bytes=N] [cancel=TX] [quiet]
-//	read; find; poll; warm; fed; forget; crowded; curious; refusal
+//	read; find; poll; warm; fed; forget; curious; refusal
 //	council voters=(V, ...)
 //	standing V [round=N] [term=N] [seat=N] [leading [index=N] [voters=(N, ...)] [denied] [crowded]] [awaits-relay]
 //	verdict V tx=(TX, ...) [cancel] [refused=CODE [retry=D]] [rejected] [missing] [flooded]; verdict V [busy] [not-leading]
@@ -81,7 +82,7 @@ func (s *story) Heard(d ids.Device) time.Time {
 	return s.heard[d]
 }
 
-func (s *story) TurnedAway(d ids.Device) time.Time { return s.turnedAway[d] }
+func (s *story) BusyUntil(d ids.Device) time.Time { return s.turnedAway[d] }
 
 func (s *story) Unsent(d ids.Device, lane link.Lane) int {
 	return s.unsent[[2]int{int(d[0]), int(lane)}]
@@ -124,7 +125,6 @@ func (s *story) play() {
 		"warm":    func() { s.say("ready: %v", s.m.expectWrite(s.now)) },
 		"fed":     func() { s.m.fed(s.now, arg(s, "age", time.Duration(0))) },
 		"forget":  func() { s.m.forget() },
-		"crowded": func() { s.m.crowded = true },
 		"delay":   func() { s.delay = arg(s, "d", time.Duration(0)) },
 		"heard":   func() { s.sender() },
 		"give-up": func() { s.m.giveUp(s.now, s.deliveries[arg(s, "tx", 0)-1], context.Canceled) },
@@ -135,7 +135,7 @@ func (s *story) play() {
 		"curious": func() { s.m.poll(s.now, wire.Probe_CURIOUS) },
 		"refusal": func() { s.say("refusal: %s", describe(s.m.refusal(s.now, s.now.Add(time.Second)))) },
 		"busy":    func() { s.m.putOff(s.now, s.sender()) },
-		"no-call": func() { s.turnedAway[s.voter(s.line.CmdArgs[0].Key)] = s.now },
+		"no-call": func() { s.turnedAway[s.voter(s.line.CmdArgs[0].Key)] = s.now.Add(arg(s, "for", timing.Search)) },
 		"flowing": func() { s.flowing = true },
 		"pause":   func() { s.now = s.now.Add(arg(s, "d", time.Duration(0))) },
 	}

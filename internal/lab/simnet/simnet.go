@@ -230,7 +230,7 @@ func (p *port) Heard(peer ids.Device) time.Time {
 
 func (*port) Repeat(ids.Device) {}
 
-func (*port) TurnedAway(ids.Device) time.Time { return time.Time{} }
+func (*port) BusyUntil(ids.Device) time.Time { return time.Time{} }
 
 func (p *port) Level(d ids.Device) level.Level {
 	p.net.mu.Lock()

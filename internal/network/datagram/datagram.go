@@ -28,7 +28,7 @@ type Endpoint struct {
 type Packet struct {
 	Data []byte
 	Peer Endpoint
-	// Waited is how long a packet lay in a server socket's buffer, where the system tells.
+	// Waited is how long a packet lay in the socket's buffer, where the system tells.
 	Waited time.Duration
 	// Overflows counts the packets that a device's socket has had no room for so far, where the system tells.
 	Overflows uint32

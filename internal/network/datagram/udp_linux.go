@@ -39,9 +39,9 @@ func newSocket(port udpPort, server bool) Socket {
 	raw, _ := port.conn.SyscallConn() // only a nil socket fails
 	s := &batchSocket{udpPort: port, raw: raw, ipv6: port.Local().Addr().Is6(), server: server}
 	s.sendTrains.Store(setOption(raw, unix.SOL_UDP, unix.UDP_SEGMENT, 0) == nil)
+	_ = setOption(raw, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1) // without it, Waited is zero
 	if server {
-		_ = setOption(raw, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1) // without it, Waited is zero
-		_ = setOption(raw, unix.SOL_UDP, unix.UDP_GRO, 1)         // without it, trains arrive cut up
+		_ = setOption(raw, unix.SOL_UDP, unix.UDP_GRO, 1) // without it, trains arrive cut up
 	} else {
 		_ = setOption(raw, unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1) // without it, Overflows is zero
 	}

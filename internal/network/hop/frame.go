@@ -33,6 +33,10 @@ const (
 	TypeReply
 	// TypeTally answers a ping that has no body.
 	TypeTally
+	// TypeMark and TypeGrant are how a host pulls its visitors, and TypeWait tells one of those that a host is pressed.
+	TypeMark
+	TypeGrant
+	TypeWait
 	types
 )
 
@@ -55,6 +59,7 @@ func (c Class) String() string { return [Classes]string{"quorum", "live", "feed"
 const (
 	frameHeader  = 3
 	toStorageBit = 0x40
+	asksBit      = 0x80
 	// MaxBody is the largest body that fits a packet in any frame.
 	MaxBody = MaxUnsealed - DownHeader - frameHeader - 8 - keySize
 	// MaxFirstBody is the largest body of a call that fits beside a hello and a ping.
@@ -65,15 +70,19 @@ const (
 type Frame struct {
 	Type  Type
 	Class Class
-	// ToStorage says that the receiver stores one of the sender's strands.
+	// ToStorage says that the receiver stores one of the sender's strands. In a ping, it says that the sender is storage.
 	ToStorage bool
-	Conn      ConnID
-	Device    ids.Device
-	Body      []byte
+	// Asks says that a send to storage brings a new request. Only version [Salted] has it, and only on the way up.
+	Asks   bool
+	Conn   ConnID
+	Device ids.Device
+	Body   []byte
 }
 
-func (t Type) hasConn() bool   { return t == TypeSend || t == TypeCalled || t == TypeAbsent }
-func (t Type) hasDevice() bool { return t == TypeCall || t == TypeCalled || t == TypeAbsent }
+func (t Type) hasConn() bool { return t == TypeSend || t == TypeCalled || t == TypeAbsent }
+func (t Type) hasDevice() bool {
+	return t == TypeCall || t == TypeCalled || t == TypeAbsent || t == TypeWait
+}
 
 // Size is how many bytes [Frame.Append] adds.
 func (f *Frame) Size() int {
@@ -93,6 +102,9 @@ func (f *Frame) Append(b []byte) []byte {
 	if f.ToStorage {
 		first |= toStorageBit
 	}
+	if f.Asks {
+		first |= asksBit
+	}
 	b = binary.BigEndian.AppendUint16(append(b, first), uint16(len(f.Body)))
 	if f.Type.hasConn() {
 		b = binary.BigEndian.AppendUint64(b, uint64(f.Conn))
@@ -107,9 +119,9 @@ func (f *Frame) Append(b []byte) []byte {
 func Frames(b []byte) iter.Seq[Frame] {
 	return func(yield func(Frame) bool) {
 		for len(b) >= frameHeader {
-			f := Frame{Type: Type(b[0] & 0xf), Class: Class(b[0] &^ toStorageBit >> 4), ToStorage: b[0]&toStorageBit != 0}
+			f := Frame{Type: Type(b[0] & 0xf), Class: Class(b[0] >> 4 & 3), ToStorage: b[0]&toStorageBit != 0, Asks: b[0]&asksBit != 0}
 			size := int(binary.BigEndian.Uint16(b[1:]))
-			if f.Type >= types || f.Class >= Classes || size > MaxBody || len(b) < f.Size()+size {
+			if f.Type >= types || size > MaxBody || len(b) < f.Size()+size {
 				return
 			}
 			b = b[frameHeader:]
@@ -127,13 +139,8 @@ func Frames(b []byte) iter.Seq[Frame] {
 	}
 }
 
-// Swamped is the frame by which storage says that its socket is overflowing. It is a ping that older relays ignore.
-func Swamped() Frame { return Frame{Type: TypePing, Body: []byte{1}} }
-
-// SaysSwamped reports whether a frame is that of [Swamped], or a relay's word of it: a call with no packet.
-func (f *Frame) SaysSwamped() bool {
-	return f.Type == TypePing && len(f.Body) == 1 || f.Type == TypeCalled && len(f.Body) == 0
-}
+// SaysStorage reports whether the frame is a ping with [Ping.Storage].
+func (f *Frame) SaysStorage() bool { return f.Type == TypePing && f.ToStorage }
 
 // Ping asks a relay for a [Status].
 type Ping struct {
@@ -141,6 +148,8 @@ type Ping struct {
 	Reserve bool
 	// Spare, without Reserve, asks the same of a relay for as long as no other device needs the place.
 	Spare bool
+	// Storage says that the device stores a strand, so that a relay whose link is full lets it in.
+	Storage bool
 	// Stamp comes back in the answer.
 	Stamp uint64
 	// Challenge repeats the latest that the relay has sent.
@@ -157,7 +166,7 @@ func (p Ping) Frame() Frame {
 	} else if p.Spare {
 		b[0] = 2
 	}
-	return Frame{Type: TypePing, Body: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, p.Stamp), p.Challenge)}
+	return Frame{Type: TypePing, ToStorage: p.Storage, Body: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, p.Stamp), p.Challenge)}
 }
 
 // ParsePing reads a frame's body.
@@ -165,7 +174,7 @@ func ParsePing(b []byte) (Ping, bool) {
 	if len(b) != pingSize {
 		return Ping{}, false
 	}
-	return Ping{b[0] == 1, b[0] == 2, binary.BigEndian.Uint64(b[1:]), binary.BigEndian.Uint64(b[9:])}, true
+	return Ping{Reserve: b[0] == 1, Spare: b[0] == 2, Stamp: binary.BigEndian.Uint64(b[1:]), Challenge: binary.BigEndian.Uint64(b[9:])}, true
 }
 
 // Tally counts a connection's packets, from which a device learns how many were lost. The counts wrap around.

@@ -17,7 +17,10 @@ var (
 
 func FuzzFrames(f *testing.F) {
 	status := Status{Standing: Reserved, Observed: netip.MustParseAddrPort("[2001:db8::1]:7"), Ticket: make([]byte, ticketSize), Successor: "x"}
-	for _, frame := range []Frame{Ping{Reserve: true}.Frame(), status.Frame(), {Type: TypeCalled, Class: Bulk, Conn: 1, Body: []byte("hi")}} {
+	for _, frame := range []Frame{
+		Ping{Reserve: true}.Frame(), status.Frame(), {Type: TypeCalled, Class: Bulk, Conn: 1, Body: []byte("hi")},
+		Mark(7).Frame(), Grant{7, 3}.Frame(), {Type: TypeWait, Body: WaitBody(time.Second)}, {Type: TypeSend, Asks: true, ToStorage: true},
+	} {
 		f.Add(frame.Append(frame.Append(nil)))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
@@ -25,6 +28,15 @@ func FuzzFrames(f *testing.F) {
 		for frame := range Frames(b) {
 			again = frame.Append(again)
 			ParsePing(frame.Body)
+			if mark, ok := ParseMark(frame.Body); ok && !bytes.Equal(mark.Frame().Body, frame.Body) {
+				t.Errorf("%x was read as %v", frame.Body, mark)
+			}
+			if grant, ok := ParseGrant(frame.Body); ok && !bytes.Equal(grant.Frame().Body, frame.Body) {
+				t.Errorf("%x was read as %v", frame.Body, grant)
+			}
+			if wait, ok := ParseWait(frame.Body); ok && !bytes.Equal(WaitBody(wait), frame.Body) {
+				t.Errorf("%x was read as %v", frame.Body, wait)
+			}
 			if tally, ok := ParseTally(frame.Body); ok && !bytes.Equal(tally.Frame(nil).Body, frame.Body) {
 				t.Errorf("%x was read as %+v", frame.Body, tally)
 			}

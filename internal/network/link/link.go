@@ -5,6 +5,7 @@ package link
 import (
 	"context"
 	"hash/maphash"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -54,6 +55,9 @@ type Message struct {
 	// Letter says that the message is a courier's, or answers one, so that it may go in a visit and need no session.
 	// It is then sent again only by [Network.Repeat]. Spare says that another voter's would do as well, so that it needs no echo.
 	Letter, Spare bool
+	// Awaited, unless nil, says of an early message whether anybody still waits for its answer. Once nobody does, the network
+	// gives it up if the peer proves absent, silent or busy.
+	Awaited *atomic.Bool
 }
 
 // FlowOf returns the flow for a strand's messages in a lane. Only Steady has queues long enough to need any.
@@ -191,14 +195,14 @@ type Network interface {
 	// Delivering reports whether any message of a lane to a peer has neither been acknowledged nor given up.
 	Delivering(to ids.Device, lane Lane) bool
 	// Estimate describes the route to a peer, from all packets but bulk. It outlasts sleep.
-	// Like Delay, Heard, TurnedAway and Level, it takes no lock.
+	// Like Delay, Heard, BusyUntil and Level, it takes no lock.
 	Estimate(peer ids.Device) Estimate
 	// Delay returns just that estimate's round trip, which is zero if it is not known.
 	Delay(peer ids.Device) time.Duration
 	// Heard returns when a packet last came from a peer, or the zero time.
 	Heard(peer ids.Device) time.Time
-	// TurnedAway returns when a peer last said that it was too busy for a handshake or to read its socket, or the zero time. A relay could make that up.
-	TurnedAway(peer ids.Device) time.Time
+	// BusyUntil returns until when a peer's silence means that it, or the relay to it, is busy. A relay could make that up.
+	BusyUntil(peer ids.Device) time.Time
 	// BulkFrom counts the bytes that have come from a peer in the Bulk lane, those of unfinished messages included.
 	BulkFrom(peer ids.Device) int64
 	// Level returns this device's own level, or the one in the handshake of the session by which a peer was last heard.

@@ -120,6 +120,7 @@ func (m *Mesh) flush(a *awake) {
 		p.serve(now)
 	}
 	m.relays.Tend(now)
+	pullAt := m.pull(now)
 	if batch := m.relays.Take(); batch != nil {
 		m.counts.sentPackets += int64(len(batch.Packets))
 		for _, p := range batch.Packets {
@@ -138,7 +139,7 @@ func (m *Mesh) flush(a *awake) {
 	if m.schedule.hasReady() || m.relays.Waiting() > 0 || m.relays.HasNews() || m.records.changed {
 		m.kick()
 	}
-	at := timing.Earlier(timing.Earlier(m.schedule.due(), visitsDue), timing.Earlier(m.relays.Due(), m.records.retryAt))
+	at := timing.Earlier(timing.Earlier(m.schedule.due(), timing.Earlier(visitsDue, pullAt)), timing.Earlier(m.relays.Due(), m.records.retryAt))
 	a.writer.Cancel()
 	if !at.IsZero() {
 		a.writer.KickAt(at)

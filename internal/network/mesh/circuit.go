@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/datagram"
 	"github.com/strandline/strandline/internal/network/hop"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/relayconn"
 	"github.com/strandline/strandline/internal/network/session"
 )
@@ -196,7 +197,12 @@ func (c *circuit) serve(now time.Time) time.Time {
 	if judge {
 		c.judgeAt = time.Time{}
 	}
-	mayResend := func(age time.Duration) bool { return age >= c.route.lag(now) && p.mayRetry(now) }
+	mayResend := func(age time.Duration) bool {
+		if p.isSlow(now) { // only a resend brings fresh word that it is there, so the budget has no say
+			return age >= max(c.route.lag(now), timing.SlowResend)
+		}
+		return age >= c.route.lag(now) && p.mayRetry(now)
+	}
 	if (c.Expire(now, mayResend) || judge && c.Stalled()) && !c.timedOut(now, judge) {
 		return time.Time{}
 	}
@@ -215,6 +221,9 @@ func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
 		if packet == nil {
 			break
 		}
+		if channel == session.Echo && p.isSlow(now) {
+			continue
+		}
 		way, class := c.route, hop.Live
 		switch {
 		case !c.Established():
@@ -232,6 +241,13 @@ func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
 	}
 	m.counts.resentBytes += int64(c.TakeResent())
 	return packets
+}
+
+// isAsking reports whether a packet is of the urgent channel, and that has a message to deliver.
+func (p *peer) isAsking(packet []byte) bool {
+	c := p.current
+	return c != nil && !c.Quorum && session.Channel(packet[0]) == session.Urgent &&
+		(c.Delivering(link.Early) || c.Delivering(link.Urgent) || c.Delivering(session.Forwarding))
 }
 
 // flagsFor is what a packet says of this device, and of its leg of the route.
@@ -254,9 +270,14 @@ func (m *Mesh) send(now time.Time, to *peer, way route, class hop.Class, packet 
 	case way.forwarder != nil:
 		m.peer(way.forwarder.id, now).forward(now, forwardTo, to.id, packet)
 	case way.conn != 0:
-		way.relay.Send(now, hop.Frame{Type: hop.TypeSend, Class: class, ToStorage: to != nil && to.is().voter, Conn: way.conn, Body: packet})
+		stores := to != nil && to.is().voter
+		asks := stores && class != hop.Quorum && to.isAsking(packet)
+		way.relay.Send(now, hop.Frame{Type: hop.TypeSend, Class: class, ToStorage: stores, Asks: asks, Conn: way.conn, Body: packet})
 	default: // a full relay makes room only for storage, and a hinted device can't prove that before it is reached
 		stores := to.is().voter || m.directory.unproven[to.id] > 0
+		if class == hop.Live && to.comesBack(now) {
+			class = hop.Feed
+		}
 		way.relay.Send(now, hop.Frame{Type: hop.TypeCall, Class: class, ToStorage: stores, Device: to.id, Body: packet})
 	}
 }

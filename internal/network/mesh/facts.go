@@ -16,7 +16,7 @@ type facts struct {
 	delay, variation atomic.Int64
 	loss, packets    atomic.Uint64
 	measured, heard  moment
-	turnedAway       moment
+	busyUntil        moment
 	// dropped is when its messages were last given up.
 	dropped          moment
 	level            atomic.Uint32
@@ -91,9 +91,9 @@ func (m *Mesh) Delay(device ids.Device) time.Duration {
 // Heard implements [link.Network].
 func (m *Mesh) Heard(device ids.Device) time.Time { return m.factsOf(device).heard.get(m.began) }
 
-// TurnedAway implements [link.Network].
-func (m *Mesh) TurnedAway(device ids.Device) time.Time {
-	return m.factsOf(device).turnedAway.get(m.began)
+// BusyUntil implements [link.Network].
+func (m *Mesh) BusyUntil(device ids.Device) time.Time {
+	return m.factsOf(device).busyUntil.get(m.began)
 }
 
 // Level implements [link.Network].

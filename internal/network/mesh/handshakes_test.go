@@ -19,7 +19,7 @@ func TestADeviceWithNoTimeForAHandshakeSaysSo(t *testing.T) {
 		a := startDevice(t, "a", relayedOnly).join(addresses, false, "b")
 		locked(b, func() bool { b.calls.workers += occupied; return true })
 		a.Send(b.id, link.Message{Lane: link.Early, Data: []byte("question")})
-		if time.Sleep(timing.Answer); a.TurnedAway(b.id).IsZero() {
+		if time.Sleep(timing.Answer); a.BusyUntil(b.id).IsZero() {
 			t.Error("the caller was left in silence")
 		}
 		locked(b, func() bool { b.calls.workers -= occupied; return true })

@@ -44,7 +44,7 @@ func (c *circuit) choosesHome(now time.Time) bool {
 // seekHome tries the first choice, less often the longer the circuit has been away. Only the circuit's own traffic calls it.
 func (c *circuit) seekHome(now time.Time) {
 	h := &c.homecoming
-	if now.Before(h.dueAt) || !c.choosesHome(now) {
+	if now.Before(h.dueAt) || !c.choosesHome(now) || c.peer.isSlow(now) {
 		return
 	}
 	relays, _ := c.peer.candidates()

@@ -49,9 +49,8 @@ type peer struct {
 	turn     turn
 	search   search
 	// retries counts those since the peer was last heard.
-	retries int
-	// swampedAt is when a relay last said that its socket overflows, and retriedAt when it was last tried again in spite of that.
-	swampedAt, retriedAt time.Time
+	retries   int
+	restraint restraint
 	// wanted says that this device has had a message of its own for the peer since it last gave up.
 	wanted bool
 
@@ -127,8 +126,11 @@ func (p *peer) spendAllowance(now time.Time) bool {
 
 // serve sends what is due, and says when to come back.
 func (p *peer) serve(now time.Time) {
-	if p.queue.Len(now) > 0 {
+	if p.dropUnawaited(now); p.queue.Len(now) > 0 {
 		p.ensureSession(now)
+	}
+	if p.restrain(now) {
+		return
 	}
 	draining := p.isDraining(now)
 	p.queue.HoldOrdered(draining)
@@ -227,12 +229,13 @@ func (p *peer) sleep(now time.Time) {
 		}
 		c.abandon()
 	}
+	p.restraint = restraint{}
 	p.turn, p.search, p.punchAfter = turn{}, search{}, timing.Earlier(p.punchAfter, now.Add(timing.RouteIdle))
 }
 
 // isExpectingAnswer reports whether messages are under way to a peer that seems to be there.
 func (p *peer) isExpectingAnswer(now time.Time) bool {
-	if p.search.problem != "" || p.otherVersion != 0 || !p.hasWork(now) {
+	if p.search.problem != "" || p.otherVersion != 0 || p.restraint.held || !p.hasWork(now) {
 		return false
 	}
 	return p.current == nil || p.current.Silence(now) < timing.Linger+p.delay

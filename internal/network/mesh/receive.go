@@ -25,11 +25,21 @@ func (m *Mesh) receive(packets []datagram.Packet) {
 	if m.awake == nil {
 		return
 	}
-	fromRelay := func(at *relayconn.Conn, f hop.Frame) { m.receiveFrame(now, at, f) }
+	var caller ids.Device // of the last frame
+	fromRelay := func(at *relayconn.Conn, f hop.Frame) {
+		if f.Type == hop.TypeMark {
+			at.Marked(f.Body, !caller.IsZero() && !m.directory.knows(caller))
+		} else {
+			m.receiveFrame(now, at, f)
+		}
+		caller = f.Device
+	}
+	if len(packets) > 0 {
+		m.relays.NoteRead(now, &packets[0])
+	}
 	for i := range packets {
 		p := &packets[i]
 		m.counts.receivedBytes += int64(len(p.Data))
-		m.relays.NoteOverflows(now, p.Overflows)
 		prefix, ok := hop.ParsePrefix(p.Data)
 		switch {
 		case !ok:
@@ -39,12 +49,15 @@ func (m *Mesh) receive(packets []datagram.Packet) {
 			// Nothing but a session's data is taken directly, so a stranger who finds the port gets no answer.
 			if kind, index, ok := session.Classify(p.Data[2:]); ok && kind == session.KindData {
 				if c := m.circuitAt(index); c != nil && c.mayGoDirect() {
+					if !c.Quorum && session.Channel(p.Data[2]) == session.Urgent {
+						m.relays.Served()
+					}
 					c.receive(now, route{direct: p.Peer.Addr, local: p.Peer.Local}, p.Data[2:])
 				}
 			}
 		}
 	}
-	if m.relays.Displaced {
+	if m.noteRefusals(now); m.relays.Displaced {
 		m.relays.Displaced = false
 		m.handler.Displaced()
 	}
@@ -76,13 +89,17 @@ func (m *Mesh) receiveFrame(now time.Time, at *relayconn.Conn, f hop.Frame) {
 		if m.absent(at, f); m.peers.byID[f.Device] != nil {
 			m.peers.byID[f.Device].visitAbsent(now, at)
 		}
+	case hop.TypeWait:
+		m.toldToWait(now, at, f)
 	case hop.TypeReply:
 		m.records.replied(at, f.Body)
 	case hop.TypeSend, hop.TypeCalled:
+		if f.Class == hop.Live {
+			m.relays.Served()
+		}
 		// No connection is 0, which in a route stands for one that has yet to be called.
-		if p := m.peers.byID[f.Device]; p != nil && f.SaysSwamped() {
-			p.swampedAt = now
-			p.facts.turnedAway.set(m.began, now)
+		if len(f.Body) == 0 { // how a relay of the fifth release says that a host is slow
+			m.toldToWait(now, at, f)
 		} else if f.Conn != 0 {
 			m.receivePacket(now, route{relay: at, conn: f.Conn}, f)
 		}
@@ -117,7 +134,7 @@ func (m *Mesh) receivePacket(now time.Time, from route, f hop.Frame) {
 	case kind == session.KindOtherVersion && !c.Established():
 		c.peer.noteVersion(now, f.Body)
 	case kind == session.KindBusy && !c.Established():
-		c.peer.facts.turnedAway.set(m.began, now)
+		c.peer.noteBusy(now.Add(timing.Search))
 	}
 }
 
@@ -184,7 +201,9 @@ func (c *circuit) follow(now time.Time, from route, a *session.Arrival) {
 func (c *circuit) heard(now time.Time, a *session.Arrival) {
 	p, m := c.peer, c.peer.mesh
 	c.activeAt, p.heardAt, p.usedAt, p.flags, p.search = now.Round(0), now, now, a.Flags, search{}
-	p.retries, p.otherVersion, p.swampedAt = 0, 0, time.Time{}
+	if p.retries, p.otherVersion = 0, 0; a.Acknowledged || c.Silence(now) == 0 {
+		p.restraint.since = time.Time{}
+	}
 	p.publish(now, c)
 	c.punch.messages += len(a.Messages)
 	m.counts.refused += int64(a.TooLarge)

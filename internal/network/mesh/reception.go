@@ -107,7 +107,7 @@ func (p *peer) writeReply(now time.Time, message link.Message) bool {
 	}
 	m.counts.letters++
 	m.send(now, p, r.way, hop.Live, packet)
-	if r.WantsEcho() && !message.Spare {
+	if r.WantsEcho() && !message.Spare && !m.relays.Pressed() {
 		m.visits.echoes = append(m.visits.echoes, echo{now.Add(timing.EchoGap), r.way, packet})
 	}
 	return true

@@ -189,6 +189,7 @@ func (m *Mesh) absent(at *relayconn.Conn, f hop.Frame) {
 				p.search.denials++
 			}
 			p.search.asked = append(p.search.asked, at)
+			p.noteAbsent()
 			p.flags &^= session.Hub // if it still is one, its next packet will say so
 		}
 		m.schedule.now(p)
@@ -198,14 +199,6 @@ func (m *Mesh) absent(at *relayconn.Conn, f hop.Frame) {
 // mayRetry reports whether the budget allows a resend to the peer, or a probe for it, and counts it if so.
 // A peer that stays silent soon moves to a budget of its kind, and so leaves enough to find a way to the others.
 func (p *peer) mayRetry(now time.Time) bool {
-	// A crowd's resends are what swamps a host. But only a resend brings fresh word that it is there, so the budget has no say.
-	if now.Sub(p.swampedAt) < timing.Search {
-		due := now.Sub(p.retriedAt) >= timing.Search/3
-		if due {
-			p.retriedAt = now
-		}
-		return due
-	}
 	budget := &p.mesh.relays.Retries
 	if p.retries >= relayconn.PeersShare {
 		budget = &p.mesh.relays.LateRetries
@@ -224,7 +217,7 @@ func (p *peer) mayRetry(now time.Time) bool {
 func (c *circuit) timedOut(now time.Time, pinged bool) (goOn bool) {
 	p, at := c.peer, c.route.relay
 	delay := p.delay
-	if at != nil && !pinged {
+	if at != nil && !pinged && !p.trustsRelay(now) {
 		at.Check(now)
 		c.judgeAt = at.AnswerDue()
 	}
@@ -259,7 +252,7 @@ func (c *circuit) timedOut(now time.Time, pinged bool) (goOn bool) {
 	// A server leaves it to a phone to move first, or every stall would be probed from both ends.
 	routeInDoubt := at == nil || at.Suspect() && (!p.isSleeper() || p.mesh.directory.storing == 0) || silence >= longSilence
 	due := now.Sub(c.probedAt) >= task.Backoff(c.probes, timing.PingGap, 2*timing.MaxResendGap)
-	if c == p.current && routeInDoubt && due && p.mayRetry(now) {
+	if c == p.current && routeInDoubt && due && !p.trustsRelay(now) && p.mayRetry(now) {
 		c.probeElsewhere(now)
 	}
 	return true

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/hop"
 	"github.com/strandline/strandline/internal/network/letter"
@@ -32,6 +33,8 @@ type visit struct {
 	began           time.Time
 	// sentAt is when a packet last left, and silentSince when the first did that no reply has followed.
 	sentAt, silentSince time.Time
+	// restsUntil is when a relay's word next lets a packet leave.
+	restsUntil time.Time
 	// silences counts the repeats since then.
 	silences int
 	// asking says that no message has come since the latest new letter, and timed that its reply will show the round trip.
@@ -120,10 +123,16 @@ func (p *peer) nextRelay(now time.Time, v *visit) *relayconn.Conn {
 }
 
 func (p *peer) post(now time.Time, packet []byte, echo bool) {
-	v := p.visit
+	v, class := p.visit, hop.Live
+	if p.restrainVisit(now) {
+		return
+	}
+	if p.comesBack(now) {
+		class = hop.Feed
+	}
 	v.sentAt, v.silentSince, p.usedAt = now, cmp.Or(v.silentSince, now), now
 	p.mesh.counts.letters++
-	v.at.Post(now, hop.Frame{Type: hop.TypeCall, Class: hop.Live, ToStorage: true, Device: p.id, Body: packet}, echo)
+	v.at.Post(now, hop.Frame{Type: hop.TypeCall, Class: class, ToStorage: true, Device: p.id, Body: packet}, echo && !p.isSlow(now))
 }
 
 // isDelivering is false of a nil visit, and of one whose host is known not to be where the letters went.
@@ -153,10 +162,19 @@ func (p *peer) repeat(now time.Time) {
 		return
 	case now.Sub(v.sentAt) < timing.FirstRetry: // another strand's courier has just asked
 		return
+	case p.restrainVisit(now):
+		return
+	case p.isSlow(now) && now.Sub(v.sentAt) < timing.SlowResend:
+		v.restsUntil = v.sentAt.Add(timing.SlowResend)
+		return
 	case v.Repeats() == letter.MaxRepeats && v.silentSince.IsZero(): // the host is only slow
 		return
 	case v.silences == silentRepeats && !v.Answered() || v.Repeats() == letter.MaxRepeats:
 		p.abandonVisit(now)
+		return
+	}
+	if p.trustsRelay(now) {
+		p.sendRepeat(now)
 		return
 	}
 	if v.silences > 0 || v.at.HeardAt().Before(v.began) || slices.Contains(v.absentAt, v.at) {
@@ -181,12 +199,12 @@ func (p *peer) sendRepeat(now time.Time) {
 	}
 }
 
-// abandonVisit begins afresh. If the host has never answered, that is by a handshake, which has every way to find a peer.
+// abandonVisit begins afresh. If the host has never answered, and is not said to be busy, that is by a handshake, which has every way to find a peer.
 // One that has may only be overloaded, and is spared that work. A transaction stays behind, since it may have arrived.
 // Its courier will ask after it.
 func (p *peer) abandonVisit(now time.Time) {
 	probes := p.visit.Salvage(now)
-	p.mustCall = !p.visit.Answered()
+	p.mustCall = !p.visit.Answered() && !p.isBusy(now)
 	p.endVisit()
 	for _, message := range probes {
 		p.enqueue(now, message)
@@ -202,6 +220,7 @@ func (p *peer) visitAbsent(now time.Time, at *relayconn.Conn) {
 		return
 	}
 	v.absentAt = append(v.absentAt, at)
+	p.noteAbsent()
 	if wasHub := p.flags&session.Hub != 0; wasHub && len(v.absentAt) == 1 && p.queue.Len(now) == 0 {
 		return
 	}
@@ -273,7 +292,7 @@ func (p *peer) stay(now time.Time) bool {
 
 // stayDue is when the queue has waited long enough for a visit's first reply.
 func (p *peer) stayDue() time.Time {
-	return p.visit.sentAt.Add(link.RepeatAfter(p.delay) << max(p.visit.silences-1, 0))
+	return task.Later(p.visit.restsUntil, p.visit.sentAt.Add(link.RepeatAfter(p.delay)<<max(p.visit.silences-1, 0)))
 }
 
 // resumeVisit names the host in the session's first packets, so that one which has forgotten the visit says so.

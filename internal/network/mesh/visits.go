@@ -89,6 +89,7 @@ func (m *Mesh) receiveLetter(now time.Time, from route, f hop.Frame) {
 // heardInVisit notes a packet that is no replay.
 func (p *peer) heardInVisit(now time.Time) {
 	p.heardAt, p.search, p.retries, p.otherVersion = now, search{}, 0, 0
+	p.restraint.since = time.Time{}
 	p.facts.heard.set(p.mesh.began, now)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/datagram"
@@ -39,8 +40,6 @@ func (t *turn) admit(up hop.Up, p *datagram.Packet) {
 		}
 	case !t.checker.HasPass(up):
 		t.refuse(p, up.Conn, hop.WrongPass)
-	case !t.turnstile.admits(t.now): // those with tickets, such as storage, have sessions to go on with
-		t.refuse(p, up.Conn, hop.Busy)
 	default:
 		if h := t.opened.find(up.Conn); h != nil {
 			t.welcome(h, up, p)
@@ -64,9 +63,10 @@ func (t *turn) enter(identity hop.Identity, up hop.Up, p *datagram.Packet) {
 		t.refuse(p, up.Conn, hop.Banned)
 		return
 	}
-	fresh := &guest{id: up.Conn, Identity: identity}
-	fresh.heard.Store(t.now.UnixNano())
-	g, evicted := t.registry.enter(fresh, fairshare.SourceOf(p.Peer.Addr.Addr()))
+	newcomer := &guest{id: up.Conn, Identity: identity}
+	newcomer.count = hop.Mark(ids.Nonce())
+	newcomer.heard.Store(t.now.UnixNano())
+	g, evicted := t.registry.enter(newcomer, fairshare.SourceOf(p.Peer.Addr.Addr()))
 	if evicted != nil {
 		t.remove(evicted)
 	}
@@ -135,10 +135,15 @@ func (t *turn) welcome(h *openedHello, up hop.Up, p *datagram.Packet) {
 }
 
 func (t *turn) refuse(p *datagram.Packet, conn hop.ConnID, reason hop.Reason) {
+	t.refuseFor(p, conn, reason, 1)
+}
+
+func (t *turn) refuseFor(p *datagram.Packet, conn hop.ConnID, reason hop.Reason, seconds uint8) {
 	t.metrics.refusals[reason].Inc()
+	t.shaper.charge(t.now, hop.RefusalSize+datagram.Overhead)
 	i := t.batch.Add(p.Peer)
 	t.owners = append(t.owners, nil)
-	t.batch.Packets[i].Data = hop.Refusal{Reason: reason, RetrySeconds: 1, Counter: hop.CounterOf(p.Data)}.Append(t.batch.Packets[i].Data, conn)
+	t.batch.Packets[i].Data = hop.Refusal{Reason: reason, RetrySeconds: seconds, Counter: hop.CounterOf(p.Data)}.Append(t.batch.Packets[i].Data, conn)
 }
 
 // refuseOtherVersion answers any later version. The first, which was QUIC, couldn't read an answer, so it is only counted.

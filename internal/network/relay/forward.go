@@ -136,21 +136,27 @@ func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool
 	if hop.IsFull(p.Data) {
 		g.fullReceived.Add(1)
 	}
+	if ok, seconds := t.shaper.admits(t.now, g, frames); !ok {
+		if seconds > 0 {
+			t.refuseFor(p, g.id, hop.Busy, seconds)
+		}
+		return false
+	}
 	stamp, owesStatus, owesTally := uint64(0), false, false
 	for f := range hop.Frames(frames) {
 		owesStatus = owesStatus || a.doubted && (!f.IsLetter() && !f.OffersSalt() || g.challenged.Load())
 		switch f.Type {
 		case hop.TypeSend, hop.TypeCall:
-			t.forward(g, &f, p.Waited)
+			t.forward(g, &f, p)
 		case hop.TypePing:
 			if ping, ok := hop.ParsePing(f.Body); ok {
 				t.ping(g, ping, up.Counter, p.Peer)
 				stamp, owesStatus = ping.Stamp, true
 			} else if len(f.Body) == 0 {
 				owesTally = true
-			} else if f.SaysSwamped() {
-				g.swampedUntil.Store(t.now.Add(timing.Swamped).UnixNano())
 			}
+		case hop.TypeGrant:
+			t.grant(g, f.Body, a)
 		case hop.TypeRequest:
 			t.request(g, f.Body, up.Counter)
 		case hop.TypeBye:
@@ -182,8 +188,11 @@ func speaksSalted(up hop.Up, frames []byte) bool {
 	return false
 }
 
-func (t *turn) forward(from *guest, f *hop.Frame, waited time.Duration) {
-	to := t.receiver(f)
+func (t *turn) forward(from *guest, f *hop.Frame, p *datagram.Packet) {
+	to, asks, waited := t.receiver(f), f.IsAsk(), p.Waited
+	if f.Asks = false; to == nil && f.ToStorage && f.Type == hop.TypeCall {
+		t.favours.add(t.now, from.Device, f.Device)
+	}
 	if to == nil || to.superseded.Load() {
 		f.Type, f.Body = hop.TypeAbsent, append(t.scratch[:0], 0)
 		if t.registry.hasTurnedAway(t.now) || t.leaving.Load() || t.bans.has(f.Device) {
@@ -193,13 +202,14 @@ func (t *turn) forward(from *guest, f *hop.Frame, waited time.Duration) {
 		return
 	}
 	if f.ToStorage {
-		t.favours.add(from, to)
-		t.tellIfSwamped(from, to)
+		if t.favours.add(t.now, from.Device, to.Device); !to.storage.Load() {
+			to.storage.Store(true)
+		}
 	}
-	if f.Class == hop.Quorum && (!f.ToStorage || !t.favours.has(to, from)) {
+	if f.Class == hop.Quorum && (!f.ToStorage || !t.favours.has(t.now, to.Device, from.Device)) {
 		f.Class = hop.Live
 	}
-	if s := t.shedder; s != nil && (s.sheds(f.Class, pairOf(from, to), waited) || s.isStale(waited) && !t.favours.has(to, from)) {
+	if s := t.shedder; s != nil && (s.sheds(f.Class, pairOf(from, to), waited) || s.isStale(waited) && !t.favours.has(t.now, to.Device, from.Device)) {
 		t.metrics.dropped[f.Class].Inc()
 		return
 	}
@@ -207,7 +217,7 @@ func (t *turn) forward(from *guest, f *hop.Frame, waited time.Duration) {
 		f.Type, f.Device = hop.TypeCalled, from.Device
 	}
 	from.bytes.Add(int64(len(f.Body)))
-	t.offer(from, to, f)
+	t.pass(from, to, f, asks, fairshare.SourceOf(p.Peer.Addr.Addr()))
 }
 
 // receiver returns the connection that a frame is for, or nil.
@@ -231,19 +241,24 @@ func (t *turn) receiver(f *hop.Frame) *guest {
 }
 
 // offer sends a frame that counts against the bandwidth cap, now or in its turn.
-func (t *turn) offer(from, to *guest, f *hop.Frame) {
-	if t.shaper == nil || t.shaper.pass(t.now, from, to, f) {
-		t.deliver(to, f)
+func (t *turn) offer(from, to *guest, f *hop.Frame) { t.offerMarked(from, to, f, nil) }
+
+// offerMarked has a mark follow the frame, unless that is nil.
+func (t *turn) offerMarked(from, to *guest, f *hop.Frame, mark *hop.Mark) {
+	if t.shaper == nil || t.shaper.pass(t.now, from, to, f, mark) {
+		t.deliver(to, f, mark)
 	}
 }
 
-func (t *turn) deliver(to *guest, f *hop.Frame) {
+func (t *turn) deliver(to *guest, f *hop.Frame, mark *hop.Mark) {
 	if f.Type != hop.TypeStatus {
 		to.bytes.Add(int64(len(f.Body)))
 		t.forwarded[f.Class] += len(f.Body)
 		observe.Sent(f.Class.String(), len(f.Body))
 	}
-	t.send(to, f)
+	if t.send(to, f); mark != nil {
+		t.sendMark(to, *mark)
+	}
 }
 
 // send adds a frame to the connection's packet.

@@ -14,7 +14,7 @@ func FuzzGuest(f *testing.F) {
 	f.Cleanup(func() { _ = s.Close() })
 	v := &visitor{device: keyOf(1).Device, hello: must(hop.NewHello(keyOf(1), s.address.Key))}
 	ticket := s.checker.Ticket(v.hello.Conn, hop.Identity{Device: v.device, Key: v.hello.Key}, s.meter.savedAt.AddDate(3000, 0, 0))
-	for _, frame := range []hop.Frame{hop.Ping{Reserve: true}.Frame(), callTo(v, 50), lookup, goodbye, {Type: hop.TypeRequest, Body: make([]byte, 40)}} {
+	for _, frame := range []hop.Frame{hop.Ping{Reserve: true}.Frame(), callTo(v, 50), lookup, goodbye, {Type: hop.TypeRequest, Body: make([]byte, 40)}, hop.Grant{}.Frame()} {
 		f.Add(frame.Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {

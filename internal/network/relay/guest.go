@@ -42,7 +42,9 @@ type guest struct {
 	storage atomic.Bool
 	// salted is set once it has shown that it speaks version [hop.Salted].
 	salted atomic.Bool
-	swamping
+	asker
+	host
+	entrant
 
 	// gone is set once the relay has forgotten the connection, for which nothing may then be held.
 	gone atomic.Bool

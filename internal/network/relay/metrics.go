@@ -9,6 +9,7 @@ import (
 type metrics struct {
 	refusals                map[hop.Reason]prometheus.Counter
 	connected, hellos, full prometheus.Counter
+	visits, sentAway        prometheus.Counter
 	received, sent          prometheus.Counter
 	forwarded, dropped      [hop.Classes]prometheus.Counter
 	all                     *prometheus.Registry
@@ -29,6 +30,8 @@ func newMetrics(s *Server) *metrics {
 		refusals:  map[hop.Reason]prometheus.Counter{},
 		connected: prometheus.NewCounter(counter("accepted_connections_total", "Connections taken, by ticket or by hello.")),
 		full:      refusals.WithLabelValues("reservation"),
+		visits:    prometheus.NewCounter(counter("visits_total", "Visits let through to hosts.")),
+		sentAway:  refusals.WithLabelValues("host"),
 		received:  prometheus.NewCounter(counter("received_packets_total", "Packets read.")),
 		sent:      prometheus.NewCounter(counter("sent_packets_total", "Packets sent.")),
 		hellos:    prometheus.NewCounter(counter("hellos_total", "Connections that needed public-key work.")),
@@ -41,7 +44,7 @@ func newMetrics(s *Server) *metrics {
 	}
 	m.all = prometheus.NewRegistry()
 	m.all.MustRegister(
-		refusals, forwarded, dropped, m.connected, m.hellos, m.received, m.sent,
+		refusals, forwarded, dropped, m.connected, m.hellos, m.received, m.sent, m.visits,
 		gauge("connections", "Open connections.", func() int { return s.Load().Connections }),
 		gauge("reservations", "Devices reachable here.", func() int { return s.Load().Reservations }),
 		gauge("max_reservations", "The limit on reservations.", func() int { return s.registry.maxReservations }),

@@ -87,7 +87,7 @@ type Server struct {
 	board       rendezvous.Board
 	lasting     *lastingLog
 	shaper      *shaper
-	turnstile   *turnstile
+	gate        gate
 	meter       *meter
 	bans        bans
 	lock        io.Closer
@@ -121,6 +121,7 @@ func Start(c Config) (*Server, error) {
 		hellos:     make(chan datagram.Packet, helloQueue),
 		registry:   newRegistry(cmp.Or(c.MaxReservations, DefaultMaxReservations)),
 		favours:    newFavours(),
+		gate:       gate{lined: map[*guest]struct{}{}, wake: make(chan struct{}, 1)},
 		oldVersion: rate.Sometimes{Interval: time.Hour},
 	}
 	s.bans.dir = c.Dir
@@ -160,7 +161,6 @@ func (s *Server) start(c Config) (err error) {
 	}
 	if c.Bandwidth > 0 {
 		s.shaper = newShaper(c.Bandwidth, func(class hop.Class) { s.metrics.dropped[class].Inc() })
-		s.turnstile = newTurnstile(s.shaper)
 		s.running.Go(s.shape)
 	}
 	if s.listener != nil {
@@ -179,6 +179,7 @@ func (s *Server) start(c Config) (err error) {
 		s.running.Go(s.checkHellos)
 	}
 	s.running.Go(s.keepLasting)
+	s.running.Go(s.keepLines)
 	s.running.Go(s.sweep)
 	s.running.Go(s.keepBooks)
 	return s.metrics.register(c.Metrics)
@@ -224,6 +225,22 @@ func (s *Server) listen(c Config) (err error) {
 	}
 }
 
+// whileBusy takes a turn at regular gaps, from each waking until the work reports that none is left.
+func (s *Server) whileBusy(wake <-chan struct{}, gap time.Duration, work func(*turn) (more bool)) {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-wake:
+		}
+		for more := true; more && task.Sleep(s.ctx, gap); {
+			t := s.startTurn(s.sockets[0])
+			more = work(t)
+			t.finish()
+		}
+	}
+}
+
 // sweep forgets the connections that have fallen silent or may not stay, and now and then the records that have expired.
 // It leaves the disk to keepBooks, since that may hang.
 func (s *Server) sweep() {
@@ -239,7 +256,11 @@ func (s *Server) sweep() {
 func (s *Server) expel(now time.Time) {
 	spent := s.meter.overQuota()
 	for _, g := range s.registry.all() {
-		if s.meter.collect(g); spent || s.bans.has(g.Device) || g.silentFor(now) > timing.ConnIdle {
+		idle := timing.ConnIdle
+		if !g.proven.Load() { // it has no reservation, and will send its credential again after so long
+			idle = timing.RouteIdle
+		}
+		if s.meter.collect(g); spent || s.bans.has(g.Device) || g.silentFor(now) > idle {
 			s.remove(g)
 		}
 	}
@@ -266,6 +287,7 @@ func (s *Server) remove(g *guest) {
 	s.meter.collect(g)
 	g.gone.Store(true)
 	g.takeHeld(&s.held)
+	task.Locked(&s.gate.mu, func() { g.visits = nil }) // or connections that have gone would keep one another in memory
 }
 
 // Address is what devices need to use this relay. It holds the pass.

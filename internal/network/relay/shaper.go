@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/observe"
+	"github.com/strandline/strandline/internal/basics/pace"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/datagram"
@@ -37,12 +38,15 @@ type shaper struct {
 	classes  [hop.Classes]classQueue
 	// clock is the service so far, by weight, of the class that was served last.
 	clock float64
+	// pace is that at which devices are let in.
+	pace pace.Pace
 }
 
 type queued struct {
 	frame hop.Frame
 	to    *guest
 	at    time.Time
+	mark  *hop.Mark
 }
 
 type flow struct {
@@ -79,7 +83,7 @@ func (s *shaper) isEmpty() bool {
 }
 
 // pass reports whether a frame may leave at once. If not, it is queued.
-func (s *shaper) pass(now time.Time, from, to *guest, f *hop.Frame) bool {
+func (s *shaper) pass(now time.Time, from, to *guest, f *hop.Frame, mark *hop.Mark) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.refill(now); s.credit > 0 && s.isEmpty() {
@@ -90,7 +94,7 @@ func (s *shaper) pass(now time.Time, from, to *guest, f *hop.Frame) bool {
 	if c.bytes == 0 {
 		c.served = max(c.served, s.clock) // an idle class saves nothing up
 	}
-	q := queued{*f, to, now}
+	q := queued{*f, to, now, mark}
 	q.frame.Body = bytes.Clone(f.Body)
 	c.push(&c.flows[flowOf(from, to, f)], q)
 	for limit := max(int(s.rate*timing.CappedQueue.Seconds()), leastQueue); c.bytes > limit; {
@@ -184,6 +188,7 @@ func (s *shaper) release(now time.Time, out []queued) (_ []queued, more bool) {
 		c.served += float64(size) / s.share(q.frame.Class)
 		out = append(out, q)
 	}
+	s.pace.Observe(now, s.crowdWait())
 	return out, !s.isEmpty()
 }
 
@@ -192,24 +197,11 @@ func (s *shaper) release(now time.Time, out []queued) (_ []queued, more bool) {
 func (t *turn) sendDue() (more bool) {
 	t.due, more = t.shaper.release(time.Now(), t.due[:0])
 	for i := range t.due {
-		t.deliver(t.due[i].to, &t.due[i].frame)
+		t.deliver(t.due[i].to, &t.due[i].frame, t.due[i].mark)
 	}
 	clear(t.due)
 	return more
 }
 
 // shape sends what has waited for the cap, though no more packets come.
-func (s *Server) shape() {
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-s.shaper.wake:
-		}
-		for more := true; more && task.Sleep(s.ctx, timing.Granularity); {
-			t := s.startTurn(s.sockets[0])
-			more = t.sendDue()
-			t.finish()
-		}
-	}
-}
+func (s *Server) shape() { s.whileBusy(s.shaper.wake, timing.Granularity, (*turn).sendDue) }

@@ -33,7 +33,7 @@ func shares(floods ...flood) map[ids.Device]float64 {
 		due, _ := s.release(now, nil)
 		for _, f := range floods {
 			for frame.Class = f.class; f.packets > 0; f.packets-- {
-				if s.pass(now, from, f.to, &frame) {
+				if s.pass(now, from, f.to, &frame, nil) {
 					due = append(due, queued{to: f.to})
 				}
 			}
@@ -184,9 +184,9 @@ func TestAVotersPingPassesItsOwnEntriesAtTheCap(t *testing.T) {
 	entries.Body[0] = byte(session.Steady)
 	s, now := newShaper(int64(1000*wireSize(&entries)), func(hop.Class) {}), time.Now()
 	for range 80 {
-		s.pass(now, leader, follower, &entries)
+		s.pass(now, leader, follower, &entries, nil)
 	}
-	s.pass(now, leader, follower, &ping)
+	s.pass(now, leader, follower, &ping, nil)
 	due, _ := s.release(now.Add(4*time.Millisecond), nil)
 	if !slices.ContainsFunc(due, func(q queued) bool { return len(q.frame.Body) == len(ping.Body) }) {
 		t.Error("it waits behind them")
@@ -199,7 +199,7 @@ func TestAReaderSendsWhatHasWaitedForTheCapThoughTheTimerNeverRuns(t *testing.T)
 		frame, held := hop.Frame{Type: hop.TypeSend, Class: hop.Live, Body: make([]byte, 1000)}, newShaper(1e6, func(hop.Class) { t.Error("it was dropped") })
 		phone := &guest{Identity: hop.Identity{Key: r.visitor("phone").hello.Key}}
 		for held.isEmpty() {
-			held.pass(time.Now(), guestOf(0, 0), phone, &frame)
+			held.pass(time.Now(), guestOf(0, 0), phone, &frame, nil)
 		}
 		r.shaper = held
 		time.Sleep(2 * time.Millisecond)

@@ -27,7 +27,7 @@ func (s *Server) acceptStreams(acceptor datagram.Acceptor) {
 			continue
 		}
 		c := s.arrive(conn)
-		s.running.Go(func() { s.serveStream(acceptor.Accept(conn, c.awaitTurn), c) })
+		s.running.Go(func() { s.serveStream(acceptor.Accept(conn, func() error { return s.awaitHandshake(c) }), c) })
 	}
 }
 
@@ -58,7 +58,13 @@ func (s *Server) seat(c *caller, from netip.Addr) {
 	context.AfterFunc(c.ctx, c.place.leave)
 }
 
-func (c *caller) awaitTurn() error { return c.place.awaitTurn(c.ctx) }
+// awaitHandshake returns once a caller may have its TLS handshake, or why it may not.
+func (s *Server) awaitHandshake(c *caller) error {
+	if err := c.place.awaitTurn(c.ctx); err != nil {
+		return err
+	}
+	return s.shaper.admitStream(time.Now())
+}
 
 // serveStream ends a stream on which no device has proved its address, or that has brought nothing new for too long.
 func (s *Server) serveStream(stream *datagram.Stream, c *caller) {

@@ -84,7 +84,7 @@ func (s *Server) acceptBrowsers(c WebConfig) {
 		config := c.TLS.Clone()
 		config.NextProtos = append([]string{"http/1.1"}, config.NextProtos...)
 		inTurn := func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			return config, callerOf(hello.Context()).awaitTurn()
+			return config, s.awaitHandshake(callerOf(hello.Context()))
 		}
 		listener = tls.NewListener(listener, &tls.Config{GetConfigForClient: inTurn})
 	}

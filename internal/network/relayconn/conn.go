@@ -26,6 +26,7 @@ type Conn struct {
 	leg
 	copies
 	quiet
+	credit
 
 	hello   *hop.Hello
 	helloAt time.Time // by the wall clock
@@ -160,6 +161,7 @@ func (c *Conn) write(now time.Time, f *hop.Frame) {
 		return
 	}
 	p := &batch.Packets[c.packet-1]
+	f.Asks = f.Asks && p.Data[0] == hop.Salted
 	p.Data, c.sentAt = f.Append(p.Data), now
 }
 
@@ -251,7 +253,7 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 	}
 	c.unmeasured++
 	if serial.Counter > c.highest {
-		c.highest, c.heardAt, c.confirmed, c.passWorks = serial.Counter, now, true, true
+		c.highest, c.heardAt, c.confirmed, c.passWorks, c.busy = serial.Counter, now, true, true, 0
 	}
 	judged, news := false, false
 	for f := range hop.Frames(frames) {

@@ -187,7 +187,7 @@ func (c *Conn) ping(now time.Time) {
 		c.checkAt, c.askedFrom = now, c.counter
 	}
 	c.pingAt, c.unmeasured, c.isQuiet = now, 0, false
-	c.write(now, new(hop.Ping{Reserve: c.wanted, Spare: c.spare, Stamp: c.set.stamp(now), Challenge: c.challenge}.Frame()))
+	c.write(now, new(hop.Ping{Reserve: c.wanted, Spare: c.spare, Storage: c.set.storage, Stamp: c.set.stamp(now), Challenge: c.challenge}.Frame()))
 	c.considerStream(now)
 	if c.wantsTally() {
 		c.write(now, &hop.Frame{Type: hop.TypePing})
@@ -283,7 +283,7 @@ func (c *Conn) refused(now time.Time, version uint8, r hop.Refusal) {
 			c.ping(now)
 		}
 	case hop.Busy:
-		c.wait(now, time.Duration(r.RetrySeconds)*time.Second)
+		c.wait(now, min(time.Duration(r.RetrySeconds)*time.Second, timing.RelayWord))
 	case hop.WrongPass:
 		c.passWorks = false
 		c.failAddress(now, "the relay refused the pass; get its current address from its operator")
@@ -309,6 +309,18 @@ func (c *Conn) refused(now time.Time, version uint8, r hop.Refusal) {
 // InCrowd reports whether a relay has lately told the device to wait.
 func (s *Set) InCrowd(now time.Time) bool { return now.Sub(s.crowdedAt) < timing.GiveUp }
 
+// NoteCrowd says that one has done so for a host's sake.
+func (s *Set) NoteCrowd(now time.Time) { s.crowdedAt = now }
+
+// TakeRefused reports whether some relay has had no room, since it was last called.
+func (s *Set) TakeRefused() (refused bool) {
+	refused, s.refused = s.refused, false
+	return refused
+}
+
+// BusyUntil is when a relay that has had no room may be used again.
+func (c *Conn) BusyUntil() time.Time { return c.busyUntil }
+
 // wait keeps the device's place in a crowd. Trying other relays would only spread the crowd to them.
 func (c *Conn) wait(now time.Time, about time.Duration) {
 	if now.Before(c.busyUntil) {
@@ -320,7 +332,7 @@ func (c *Conn) wait(now time.Time, about time.Duration) {
 	if c.busy++; c.busy >= busyToFail {
 		c.fail(now, "it has had no room for another connection for some time")
 	}
-	c.pings, c.busyUntil = 0, now.Add(about/2+rand.N(about+1))
+	c.pings, c.busyUntil, c.set.refused = 0, now.Add(about/2+rand.N(about+1)), true
 	c.set.wakeAt(c.busyUntil)
 }
 

@@ -80,13 +80,10 @@ type Set struct {
 	phase  float64
 	rehome bool
 	lapse
-	// overflows is the socket's last count of the packets that it had no room for, which changed at overflowedAt.
-	overflows    uint32
-	overflowedAt time.Time
-	// swampedAt is when the relays were last told of that.
-	swampedAt time.Time
+	pulling
 	// crowdedAt is when a relay that had not failed last told the device to wait.
 	crowdedAt time.Time
+	refused   bool
 	// udpAt is when a relay last answered by UDP on this network. udpBlocked says that lately they have only by TCP.
 	udpAt      time.Time
 	udpBlocked bool
@@ -195,28 +192,13 @@ func (s *Set) Receive(now time.Time, prefix hop.Prefix, p *datagram.Packet, hand
 		c.receive(now, p, handle)
 	case prefix.Kind != hop.KindRefusal || !refused || refusal.Counter <= c.answeredTo || refusal.Counter > c.counter:
 	case prefix.Conn&testBit != 0:
+		if p.Peer.Stream == nil && refusal.Reason == hop.Busy { // so TCP would only add to the crowd
+			s.udpAt, s.udpBlocked, c.unansweredSince = now, false, time.Time{}
+		}
 		c.refused(now, prefix.Version, refusal)
 	case c.stream != nil:
 		s.udpAt, s.udpBlocked, c.byTCP = now, false, false
 		c.leaveStream(now)
-	}
-}
-
-// NoteOverflows takes a socket's count of the packets that it has had no room for. If that grows on storage, the relays are to
-// tell callers that it is only too busy to hear them.
-func (s *Set) NoteOverflows(now time.Time, count uint32) {
-	if count == 0 || count == s.overflows {
-		return
-	}
-	s.overflows, s.overflowedAt = count, now
-	if !s.storage || now.Sub(s.swampedAt) < timing.Swamped/3 {
-		return
-	}
-	s.swampedAt = now
-	for _, c := range s.tended {
-		if c.active && !c.heardAt.IsZero() {
-			c.write(now, new(hop.Swamped()))
-		}
 	}
 }
 

@@ -39,7 +39,7 @@ func (s *Strand) Send(to ids.Device, lane link.Lane, e *wire.Envelope) {
 
 // Post is Send for a message that may have a deadline or a key.
 func (s *Strand) Post(m courier.Message) {
-	s.Transmit(m.To, m.Envelope, link.Message{Lane: m.Lane, Deadline: m.Deadline, Key: m.Key, Reply: m.Envelope.GetVerdicts() != nil})
+	s.Transmit(m.To, m.Envelope, link.Message{Lane: m.Lane, Deadline: m.Deadline, Key: m.Key, Awaited: m.Awaited, Reply: m.Envelope.GetVerdicts() != nil})
 }
 
 // Transmit sends an envelope as the data of a message.

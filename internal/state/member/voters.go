@@ -13,7 +13,6 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
-	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 )
 
@@ -44,10 +43,6 @@ func (s *Strand) ProbeSoon() {
 		s.Courier.Probe(wire.Probe_CURIOUS)
 		task.Sleep(ctx, 2*max(timing.FirstRetry, s.Courier.Lag()))
 	})
-}
-
-func (s *Strand) isCrowded() bool {
-	return slices.ContainsFunc(s.Device.Network.Relays(s.ID), func(r link.RelayState) bool { return r.Crowded })
 }
 
 // AskReadIndex returns the leader's word of a log index that covers every commit acknowledged before the call.

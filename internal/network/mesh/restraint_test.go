@@ -1,0 +1,129 @@
+package mesh
+
+import (
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/lab/packetnet"
+	"github.com/strandline/strandline/internal/network/hop"
+	"github.com/strandline/strandline/internal/network/link"
+)
+
+// visited is a phone, on its own address, that has a session with a host through one of three relays.
+type visited struct {
+	host, phone  *device
+	inUse, other *testRelay
+}
+
+func newVisited(t *testing.T) (v visited) {
+	relays, addresses := startRelays(t, 3)
+	v.host = startDevice(t, "host", relayedOnly).join(addresses, true, "phone").awaitHomes(t, 1)
+	v.phone = startDevice(t, "phone", onOwnHost).join(addresses, false, "host")
+	worldOf(t).SetLink(ownHost, packetnet.Link{Delay: 20 * time.Millisecond})
+	for range 3 { // by when it has settled on a relay
+		v.phone.reach(t, v.host.id, time.Second)
+		time.Sleep(2 * time.Second)
+	}
+	for _, r := range relays {
+		if r.address.Public() == v.phone.Path(v.host.id).Via {
+			v.inUse = r
+		} else {
+			v.other = r
+		}
+	}
+	return v
+}
+
+func (v visited) say(r *testRelay, wait time.Duration) {
+	v.phone.fromRelay(r, hop.Frame{Type: hop.TypeWait, Device: v.host.id, Body: hop.WaitBody(wait)})
+}
+
+// count counts the phone's packets from now on, and drops those to one relay.
+func (v visited) count(t *testing.T, deaf *testRelay) *atomic.Int64 {
+	var sent atomic.Int64
+	worldOf(t).SetFilter(func(from, to netip.AddrPort, _ []byte) bool {
+		if from.Addr().String() != ownHost {
+			return true
+		}
+		sent.Add(1)
+		return to.String() != deaf.address.HostPort
+	})
+	return &sent
+}
+
+func TestWaitMeansSilenceByEveryRouteAndLosesNothing(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		v := newVisited(t)
+		v.say(v.other, time.Second)
+		v.phone.reach(t, v.host.id, 100*time.Millisecond) // only the relay in use is heeded
+		time.Sleep(time.Second)
+		v.say(v.inUse, 1500*time.Millisecond)
+		began := time.Now()
+		v.phone.Send(v.host.id, link.Message{Lane: link.Urgent, Data: []byte("pay")})
+		if time.Sleep(1400 * time.Millisecond); v.host.Heard(v.phone.id).After(began) || !v.phone.BusyUntil(v.host.id).After(time.Now()) {
+			t.Errorf("it was heard at %v, and takes the host for busy until %v", v.host.Heard(v.phone.id), v.phone.BusyUntil(v.host.id))
+		}
+		if time.Sleep(200 * time.Millisecond); len(v.host.inbox) != 1 {
+			t.Error("the message did not follow the wait")
+		}
+	})
+}
+
+func TestADeviceThatWaitsStillAcknowledges(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		v := newVisited(t)
+		v.say(v.inUse, 1500*time.Millisecond)
+		v.phone.Send(v.host.id, link.Message{Lane: link.Urgent, Data: []byte("pay")})
+		v.host.Send(v.phone.id, link.Message{Lane: link.Bulk, Data: make([]byte, 100_000)})
+		if time.Sleep(time.Second); len(v.phone.inbox) != 1 || v.host.Delivering(v.phone.id, link.Bulk) {
+			t.Error("the copy was held up")
+		}
+	})
+}
+
+func TestALyingRelayHoldsADeviceUpOnlyBriefly(t *testing.T) {
+	for name, wait := range map[string]time.Duration{"slow": 0, "a short wait": 300 * time.Millisecond, "the longest wait": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				v := newVisited(t)
+				sent, began := v.count(t, v.inUse), time.Now()
+				v.say(v.inUse, wait)
+				v.phone.Send(v.host.id, link.Message{Lane: link.Urgent, Data: []byte("pay")})
+				for len(v.host.inbox) == 0 {
+					if v.say(v.inUse, wait); time.Since(began) > timing.RelayWord+time.Second {
+						t.Fatal("it is still held")
+					}
+				}
+				if time.Since(began) < timing.SlowResend || sent.Load() > 10 {
+					t.Errorf("it took %v and %d packets", time.Since(began), sent.Load())
+				}
+			})
+		})
+	}
+}
+
+func TestASearchEndsOnceNobodyWaits(t *testing.T) {
+	for name, leave := range map[string]func(*testing.T, visited){
+		"absent": func(_ *testing.T, v visited) { _ = v.host.Close() },
+		"silent": func(t *testing.T, _ visited) { worldOf(t).SetLink("127.0.0.1", packetnet.Link{Loss: 1}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				v, awaited := newVisited(t), new(atomic.Bool)
+				leave(t, v)
+				awaited.Store(true)
+				v.phone.Send(v.host.id, link.Message{Lane: link.Early, Data: []byte("probe"), Awaited: awaited})
+				if time.Sleep(300 * time.Millisecond); !v.phone.Delivering(v.host.id, link.Early) {
+					t.Error("it was given up while somebody waited")
+				}
+				awaited.Store(false)
+				if time.Sleep(timing.MaxResendGap); v.phone.Delivering(v.host.id, link.Early) {
+					t.Error("it is still being delivered")
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,117 @@
+package relay
+
+import (
+	"errors"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/pace"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/datagram"
+	"github.com/strandline/strandline/internal/network/hop"
+)
+
+// A relay with a cap lets devices in no faster than its link can serve them. Otherwise each would lose some packets, take the
+// relay for dead, and try TCP and other relays as well, until nobody paid. See docs/formats/visits.md.
+
+// streamBytes is about what TCP and TLS send before the first packet.
+const streamBytes = 3000
+
+var errNoRoom = errors.New("the relay's link is full")
+
+// entrant is a connection's part in that. The shaper's lock guards it.
+type entrant struct {
+	// enteredAt is when it was let in or has since asked, and barredAt when it was last refused.
+	enteredAt, barredAt time.Time
+}
+
+// crowdWait is what the link's pace goes by. A flow counts only for what is served before a newcomer's second turn, so a few
+// heavy ones shut nobody out. The sum is doubled, since these queues drop frames before they are long.
+func (s *shaper) crowdWait() time.Duration {
+	bytes := -min(s.credit, 0)
+	for class := range hop.Live + 1 {
+		c := &s.classes[class]
+		bytes += float64(min(c.bytes, (len(c.fresh)+len(c.old))*quantum))
+	}
+	return time.Duration(2 * bytes / s.rate * float64(time.Second))
+}
+
+func (s *shaper) isPressed() bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pace.Pressed()
+}
+
+// takeTurn reports whether the link has room for one more visit.
+func (s *shaper) takeTurn(now time.Time, yields bool) bool {
+	s.refill(now)
+	wait := s.crowdWait()
+	if s.pace.Observe(now, wait); yields {
+		return (!s.pace.Pressed() || wait < pace.Target) && s.pace.TakeSpare()
+	}
+	return s.pace.Take()
+}
+
+// admits decides on a packet. If it refuses, it says for how many seconds, or 0 if it has just said that.
+func (s *shaper) admits(now time.Time, g *guest, frames []byte) (ok bool, seconds uint8) {
+	if s == nil || g.storage.Load() {
+		return true, 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	barredFor := now.Sub(g.barredAt).Abs()
+	asks, yields := g.enteredAt.IsZero(), barredFor < timing.Search
+	for f := range hop.Frames(frames) {
+		if f.SaysStorage() {
+			g.enteredAt = now
+			return true, 0
+		}
+		if f.IsAsk() {
+			asks, yields = true, yields || f.Yields()
+		}
+	}
+	switch {
+	case !asks:
+		return true, 0
+	case now.Sub(g.enteredAt).Abs() < timing.Visit:
+		g.enteredAt = now
+		return true, 0
+	case barredFor < timing.PingGap: // the packets of one flight fare alike
+		return false, 0
+	case s.takeTurn(now, yields):
+		g.enteredAt = now
+		return true, 0
+	}
+	if g.barredAt = now; yields {
+		return false, 2
+	}
+	return false, 1
+}
+
+// admitStream precedes a TLS handshake.
+func (s *shaper) admitStream(now time.Time) error {
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	room := s.takeTurn(now, false)
+	s.mu.Unlock()
+	if !room {
+		return errNoRoom
+	}
+	s.charge(now, streamBytes)
+	return nil
+}
+
+// charge counts bytes that stand in no queue. Anyone can draw a refusal, so the debt is bounded.
+func (s *shaper) charge(now time.Time, bytes int) {
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.refill(now)
+	s.credit = max(s.credit-float64(bytes), min(s.credit, -max(s.rate*timing.CappedQueue.Seconds()/4, 4*datagram.MaxSize)))
+}
