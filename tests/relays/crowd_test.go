@@ -1,0 +1,57 @@
+//go:build !race
+
+package relays_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/lab/bubble"
+	"github.com/strandline/strandline/internal/lab/packetnet"
+)
+
+// With twelve relays a host's packets come singly, and it can read about 130 payments' worth a second.
+func TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		const usual, down, recovery = 100, 4 * time.Second, 5 * time.Second
+		p := newPaydayOf(t, 12, 0, 25)
+		costs := func(each time.Duration) {
+			for _, ip := range p.hostIPs {
+				p.packets.SetLink(ip, packetnet.Link{Delay: 5 * time.Millisecond, PacketCost: each})
+			}
+		}
+		const packetCost = 2600 * time.Microsecond
+		costs(packetCost)
+		shares := map[string]func() float64{"at first": p.offer(usual, 3*time.Second)}
+		recovers := func(from string) {
+			p.offer(usual, recovery)
+			shares["after "+from] = p.offer(usual, 2*time.Second)
+		}
+
+		p.offer(2*usual, 3*time.Second)
+		crowd := p.offer(2*usual, 5*time.Second)
+		recovers("twice the load")
+
+		p.paying.Go(func() { p.restart[0](down) })
+		p.offer(usual, down)
+		recovers("a restart")
+
+		costs(2 * time.Second) // for the next packet
+		p.offer(usual, 20*time.Millisecond)
+		costs(packetCost)
+		p.offer(usual, 2*time.Second)
+		recovers("a stall")
+
+		p.paying.Wait()
+		if t.Logf("%.2f of the crowd paid within a second", crowd()); crowd() < 0.45 || crowd() > 0.9 {
+			t.Error("the crowd must be too large, and as many must pay as before it came")
+		}
+		for when, share := range shares {
+			if t.Logf("%.2f paid within a second %s", share(), when); share() < 0.9 {
+				t.Error("that is too few")
+			}
+		}
+	})
+}
