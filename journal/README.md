@@ -188,6 +188,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Tallyfield on 24 cores of hosts](whole-network.md)
 - [Where the time goes at full size](where-the-time-goes-at-full-size.md)
 - [Busy is not away](busy-voters.md)
+- [Relays admit whole visits](admission.md)
 - [Payday: a million members](payday.md)
 - [The baseline](baseline.md)
 - [Measurements of the first release](first-release-measurements.md)

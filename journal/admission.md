@@ -1,0 +1,58 @@
+# Relays admit whole visits
+
+**Decision:** a host or a capped relay whose wait stands takes visits at a pace, and the relay tells the rest to wait. [The protocol](../docs/formats/visits.md#admission) has the rules.
+
+## The problem
+
+Lateness multiplied a payment's packets by three to six. Full queues then dropped single packets, so the capacity went on payments that never finished, and the usual load kept it so.
+[Letters](../docs/formats/visits.md) made a payment cheaper, and both tests of collapse passed with them alone. But that only moved the edge. With hosts that read 30% more slowly, or relays of 0.56 Mbit/s, twice the usual load ended as before.
+
+Figures marked *model* are from the virtual clock of `tests/relays`: three hosts, 48 strands, and 1,200 phones that start afresh to pay. *Goodput* is payments answered within a second, per second. Each is one run, and runs of one build differ by about 15%.
+
+| Model, with letters | Without admission | With |
+|---|---|---|
+| Twelve relays, and hosts at 2.6 ms a packet. Goodput at 200 a second | 0 | 123 |
+| The share answered; within a second, 3 to 6 s after that, at 100 | 0%; 0% | 100%; 84% |
+| A phone's packets for each payment at the peak | 28 | 5.5 |
+| Six relays of 0.56 Mbit/s. Goodput at 120 a second | 9 | 63 |
+| The share answered; within a second, 3 to 6 s after that, at 60 | 38%; 4% | 99%; 73% |
+| A phone's packets for each payment at the peak | 18 | 5.2 |
+
+Those relays carry little more than the usual 60, so their backlog drains slowly.
+
+## What was tried
+
+A prototype had shown that credit works, and left holes. These are the changes from it, and what building them showed.
+
+| Choice | Why |
+|---|---|
+| **No window until a host is pressed** | The prototype always had one, so every visit cost a grant, and a burst through a distant relay was refused by an idle host. Marks still flow in calm, at 7 bytes a visit, so that the pace starts from the real rate |
+| **One `pace.Pace` for hosts and links** | The prototype set 4 kB aside for each newcomer, which capped an idle relay at its rate over 4 kB, and would have been wrong again with letters |
+| **A visit is made of asks** | The prototype's visits were kept open by acknowledgements of feeds, so devices that stayed online shut newcomers out |
+| A visit of 2 s or 32 asks, and then new credit | Built first. A reader pointed out that a transaction could then be a first ask, and a refusal leaves it in doubt. And a server with hundreds of payments on one connection could be silenced. Now a visit lasts while it asks |
+| **Held messages stay queued** | The prototype dropped a peer's early messages, other strands' too. Now the courier shares one flag with its probes, and the mesh drops only those that nobody awaits |
+| The socket's wait from the last packet of a batch | A mistake: that one has just come. With twelve relays and sessions, goodput at twice the load was 14, and 94 with the first packet |
+| Going through the next relay after 2 s | It bounds a liar, but those who moved counted as fresh there. Goodput fell from 141 to 102 with slow hosts, and from 79 to 54 with thin relays. Now they say that they come back, by their frame's class: 120 and 68 |
+| Going first for 2.3 s after an admission elsewhere | 123, against 141 for 0.6 s |
+| Taking a refusal for "busy" only at the next repeat | That left gaps, in which couriers took the voters for lost and looked them up. The records took a fifth of the thin links. Noting it at once raised goodput from 41 to 63 |
+| "Slow" from a pressed relay, too | 55 against 43, and 5 packets against 7.5 |
+| A link's wait counted once or four times, not twice; a lower least rate | 36 to 55. None was clearly better |
+| A relay that tells hosts how long voters' frames queue; the wait to fellow voters | Not built. The prototype could show no gain from the first |
+
+## What a reader broke
+
+| Finding | What was done |
+|---|---|
+| Load that passes no gate drives the pace to its least, for honest phones | Each 32 live packets that a host reads earn a turn, and strangers' handshakes don't count in the wait. `TestWorkThatTakesNoTurnLeavesAShare`. The socket has no fair queue, so a flood still makes admitted visits late |
+| A stall zeroes the recent rate | An interval in which the host stood still counts as one of 100 ms. `TestAStallIsNotTakenForALackOfCapacity`, and a stall of 2 s in `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` |
+| A transaction as a first ask, and a server as one visitor | See above. `TestAVisitIsAdmittedOrRefusedWhole` |
+| Moving on after 2 s could start searches | It takes the next of three likely relays, with no ping. `TestALyingRelayHoldsADeviceUpOnlyBriefly` counts the packets |
+| "Wait" must not hold acknowledgements or voters | `TestADeviceThatWaitsStillAcknowledges`. A phone's own requests for a copy do wait, for 2 s at most |
+| The voters that a host names must expire | They last 10 to 20 minutes |
+
+The test of the lying relay found that a probe for the way home slipped out during a wait. The tests of overflowing sockets found that a former voter, which the relay still let by, was never told that the host was slow.
+
+## What it replaced
+
+The relay's turnstile, the word that a host is swamped, and the courier's longer search at a crowded relay.
+The retry budgets stay. Sessions still resend by themselves when no relay says anything, as on a direct path, and no run showed that they can do without.
