@@ -75,7 +75,7 @@ func (q *liveQuery) follow(ctx context.Context, p *part) error {
 			follow = q.followVoters
 		}
 		err := follow(ctx, p)
-		if q.failures++; !q.outlasts(err) || !task.Sleep(ctx, task.Backoff(q.failures, timing.FirstRetry, txn.LongestRest)) {
+		if q.failures++; !q.outlasts(err) || !task.Retry(ctx, q.failures, timing.FirstRetry, txn.LongestRest) {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package task
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 )
 
@@ -33,6 +34,13 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 // Backoff returns the pause after a number of failures in a row: first, doubling up to longest.
 func Backoff(failures int, first, longest time.Duration) time.Duration {
 	return min(first<<min(max(failures-1, 0), 20), longest)
+}
+
+// Retry waits before another try, and reports false if ctx ended first. It takes a random part of up to a half off
+// [Backoff], so that those who failed together don't try again together.
+func Retry(ctx context.Context, failures int, first, longest time.Duration) bool {
+	pause := Backoff(failures, first, longest)
+	return Sleep(ctx, pause-rand.N(pause/2+1))
 }
 
 // OnGrid lengthens a wait to end at a multiple of step. Waking an idle process costs more than most timers' work,

@@ -91,7 +91,7 @@ func (h *Host) finishEviction(id ids.Strand) {
 	}
 	h.spawn(func() {
 		defer h.evicting.Delete(id)
-		for tries := 1; task.Sleep(h.ctx, task.Backoff(tries, timing.Sweep, timing.MaxRelayRest)) && h.slotOf(id) != nil && h.isBarred(id); tries++ {
+		for tries := 1; task.Retry(h.ctx, tries, timing.Sweep, timing.MaxRelayRest) && h.slotOf(id) != nil && h.isBarred(id); tries++ {
 			// Any relay may be the only one that knows of a lifting. The one that was read last may just have brought it.
 			if _, unread := h.relaysToFileAt(); len(unread) > 0 || !h.isBarred(id) {
 				continue

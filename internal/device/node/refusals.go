@@ -63,7 +63,7 @@ func (h *Host) AwaitAddressFiled() error {
 	for _, relay := range relays {
 		asking.Go(func() {
 			for tries := 1; saltSerial(h.filedSalt(ctx, relay)) < saltSerial(salt); tries++ {
-				if !task.Sleep(ctx, task.Backoff(tries, timing.FirstResend, time.Second)) {
+				if !task.Retry(ctx, tries, timing.FirstResend, time.Second) {
 					return
 				}
 			}

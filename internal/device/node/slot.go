@@ -152,7 +152,7 @@ func (n *Node) fail(s *slot, cause error) {
 	}
 	n.spawn(func() {
 		stillFails := func() bool { return s.life.Load().failingSince.Equal(now.failingSince) }
-		for tries := 1; stillFails() && task.Sleep(n.ctx, task.Backoff(tries, reopenAfter, timing.OutageRetry)); tries++ {
+		for tries := 1; stillFails() && task.Retry(n.ctx, tries, reopenAfter, timing.OutageRetry); tries++ {
 			_, _ = n.open(s) // which logs a failure
 		}
 	})

@@ -36,7 +36,7 @@ func (a *app) settle(ctx context.Context, name string, err error, hint string, a
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.Call)
 	defer cancel()
-	for tries := 1; task.Sleep(ctx, task.Backoff(tries, 50*time.Millisecond, time.Second)); tries++ {
+	for tries := 1; task.Retry(ctx, tries, 50*time.Millisecond, time.Second); tries++ {
 		node, absent := a.connect(ctx)
 		if absent != nil {
 			continue

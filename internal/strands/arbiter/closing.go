@@ -170,7 +170,7 @@ func (a *Arbiter) pursue() {
 				return
 			}
 			a.Shown(council.Founder(recovery), []*wire.Council{recovery})
-			if !task.Sleep(ctx, task.Backoff(tries, time.Second, timing.OutageRetry)) {
+			if !task.Retry(ctx, tries, time.Second, timing.OutageRetry) {
 				return
 			}
 		}

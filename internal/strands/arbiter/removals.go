@@ -106,7 +106,7 @@ func (a *Arbiter) checkRemoved(ctx context.Context, names []string) error {
 			}
 			return nil
 		}
-		if time.Since(began) > HearingTime || !task.Sleep(ctx, task.Backoff(tries, timing.FirstRetry, time.Second)) {
+		if time.Since(began) > HearingTime || !task.Retry(ctx, tries, timing.FirstRetry, time.Second) {
 			return failure.New(failure.UnknownOutcome, "the choice stands, but its storage has yet to say that the removals are done. "+
 				"It takes no writes until they are: repeat the choice, or see `strandline members`")
 		}

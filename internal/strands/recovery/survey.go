@@ -223,7 +223,7 @@ func (s Survivor) awaitMember(ctx context.Context, d ids.Device) progress {
 		if !answer.silent {
 			return answer
 		}
-		if isRunning = isRunning || answer.busy; !task.Sleep(ctx, task.Backoff(tries, timing.FirstRetry, timing.MaxResendGap)) {
+		if isRunning = isRunning || answer.busy; !task.Retry(ctx, tries, timing.FirstRetry, timing.MaxResendGap) {
 			return progress{device: d, silent: isRunning}
 		}
 	}

@@ -28,7 +28,7 @@ func (r *Router) doubtRemoval() {
 
 // keepDoubting asks ever more rarely, since the strand may be gone for good.
 func (r *Router) keepDoubting(ctx context.Context) {
-	for failures := 1; task.Sleep(ctx, task.Backoff(failures, timing.Answer, timing.Rarely)); failures++ {
+	for failures := 1; task.Retry(ctx, failures, timing.Answer, timing.Rarely); failures++ {
 		if r.Device.Awake(ctx) != nil || !r.Removed() || r.settleDoubt(ctx) {
 			return
 		}

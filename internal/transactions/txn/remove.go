@@ -39,7 +39,7 @@ func unseatAndRemove(ctx context.Context, who string, submit func(Request) (Rece
 			}
 		}
 		// Another pause and attempt must fit in the time of a call.
-		if time.Since(began) > timing.Call-2*timing.Answer || !task.Sleep(ctx, task.Backoff(attempt, 10*time.Millisecond, time.Second)) {
+		if time.Since(began) > timing.Call-2*timing.Answer || !task.Retry(ctx, attempt, 10*time.Millisecond, time.Second) {
 			return 0, begun, err
 		}
 	}

@@ -78,7 +78,7 @@ func (a *Automatic) Start(ctx context.Context) error {
 		return a.config.ManageAsync(ctx, []string{a.host})
 	}
 	go func() { // the relay serves all but browsers meanwhile
-		for tries := 1; task.Sleep(ctx, task.Backoff(tries, time.Second, timing.Complaint)); tries++ {
+		for tries := 1; task.Retry(ctx, tries, time.Second, timing.Complaint); tries++ {
 			err := a.discardUnusable(ctx, tries >= readTries)
 			if err == nil {
 				err = a.config.ManageAsync(ctx, []string{a.host})
