@@ -3,6 +3,7 @@
 package relays_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,13 +18,11 @@ func TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) })
 		const usual, down, recovery = 100, 4 * time.Second, 5 * time.Second
 		p := newPaydayOf(t, 12, 0, 25)
-		costs := func(each time.Duration) {
-			for _, ip := range p.hostIPs {
-				p.packets.SetLink(ip, packetnet.Link{Delay: 5 * time.Millisecond, PacketCost: each})
-			}
+		var stalledUntil atomic.Int64
+		stall := func(now time.Time) time.Duration { return max(time.Unix(0, stalledUntil.Load()).Sub(now), 0) }
+		for _, ip := range p.hostIPs {
+			p.packets.SetLink(ip, packetnet.Link{Delay: 5 * time.Millisecond, PacketCost: 2600 * time.Microsecond, Wander: stall})
 		}
-		const packetCost = 2600 * time.Microsecond
-		costs(packetCost)
 		shares := map[string]func() float64{"at first": p.offer(usual, 3*time.Second)}
 		recovers := func(from string) {
 			p.offer(usual, recovery)
@@ -38,9 +37,7 @@ func TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover(t *testing.T) {
 		p.offer(usual, down)
 		recovers("a restart")
 
-		costs(2 * time.Second) // for the next packet
-		p.offer(usual, 20*time.Millisecond)
-		costs(packetCost)
+		stalledUntil.Store(time.Now().Add(2 * time.Second).UnixNano())
 		p.offer(usual, 2*time.Second)
 		recovers("a stall")
 
