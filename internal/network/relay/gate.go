@@ -20,6 +20,8 @@ import (
 const (
 	// heldAsks is how many of a visit's asks can wait in line.
 	heldAsks = 4
+	// silentAsks is how many a host that sends nothing is given.
+	silentAsks = 8
 	// visitsAtOnce is how many of a connection's visits are remembered. One that is forgotten only needs credit again.
 	visitsAtOnce = 64
 )
@@ -62,7 +64,10 @@ type host struct {
 	count, limit hop.Mark
 	grantedAt    atomic.Int64
 	markedAt     time.Time
-	line         line
+	// So many asks have come since it was last heard, the first at askedAt.
+	unanswered int
+	askedAt    time.Time
+	line       line
 }
 
 func (h *host) isPressed(now time.Time) bool {
@@ -70,6 +75,16 @@ func (h *host) isPressed(now time.Time) bool {
 }
 
 func (h *host) hasCredit(now time.Time) bool { return !h.isPressed(now) || int32(h.limit-h.count) > 0 }
+
+// standsStill counts an ask, and reports whether the host has let many go by in silence. It may have stalled or died, so nothing
+// can be said of it. But whatever piled up in its socket would be read too late, and ahead of fresh asks.
+func (g *guest) standsStill(now time.Time) bool {
+	if g.heard.Load() >= g.askedAt.UnixNano() || g.unanswered == 0 {
+		g.unanswered, g.askedAt = 0, now
+	}
+	g.unanswered++
+	return g.unanswered > silentAsks && now.Sub(g.askedAt) > timing.LineWait
+}
 
 func (v *visit) isOver(now time.Time) bool {
 	return v.held == nil && !now.Before(v.awayUntil) && (!v.open || now.Sub(v.at) > timing.Visit)
@@ -105,7 +120,7 @@ func (t *turn) pass(from, to *guest, f *hop.Frame, asks bool, source fairshare.S
 			v.open, v.at = true, t.now
 		}
 		t.offer(from, to, f)
-	case t.now.Before(v.awayUntil) || len(v.held) == heldAsks || pressed && t.isRepeat(v, f):
+	case t.now.Before(v.awayUntil) || to.standsStill(t.now) || len(v.held) == heldAsks || pressed && t.isRepeat(v, f):
 		t.metrics.dropped[f.Class].Inc()
 		return
 	case v.open:
