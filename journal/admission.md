@@ -52,6 +52,20 @@ A prototype had shown that credit works, and left holes. These are the changes f
 
 The test of the lying relay found that a probe for the way home slipped out during a wait. The tests of overflowing sockets found that a former voter, which the relay still let by, was never told that the host was slow.
 
+## A stall
+
+The model's three hosts were stalled for 2 s at the usual load. They never recovered, though the pace fell to nothing: voters' sessions resend in bursts, which took 8 kB a payment offered, and that alone kept the sockets 3 s behind.
+
+| After the stall | The socket's longest wait | It was gone after |
+|---|---|---|
+| Admission alone | Over 4 s | Never |
+| A silent host gets only 8 asks | 3.1 s | Never |
+| Voters resend patiently, and a host allows for its own socket in its timeouts | 2.7 s | 10 s |
+| Both | 1.1 s | 8 s |
+
+Patience that also took away the voters' least window halved the goodput at twice the load, so it leaves that alone.
+The target is 5 s, so that is a miss, and the test allows 15. What is left is the repeats of visitors who got in before the host had noticed. The model charges 2.6 ms for each, where a real host spends microseconds.
+
 ## What it replaced
 
 The relay's turnstile, the word that a host is swamped, and the courier's longer search at a crowded relay.

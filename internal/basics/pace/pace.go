@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// Target is the wait at which the pace is the recent rate. One that has stood above it for an Interval starts the pressure.
-	Target, Interval = 60 * time.Millisecond, 100 * time.Millisecond
+	// Target is the wait at which the pace is the recent rate.
+	Target = 60 * time.Millisecond
+	// Interval is how long a wait must stand above that to start the pressure.
+	Interval = 100 * time.Millisecond
 	// With no wait, the pace is so much above the recent rate. It falls in proportion to the wait. A pace that was cut again and
 	// again while the wait stood would swing, since the work that made that was let in some time ago.
 	headroom = 0.3

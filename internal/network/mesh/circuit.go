@@ -197,9 +197,11 @@ func (c *circuit) serve(now time.Time) time.Time {
 	if judge {
 		c.judgeAt = time.Time{}
 	}
+	unread := p.mesh.relays.Unread(now)
+	c.Patient = p.isSlow(now) && !c.Quorum || unread > timing.LineWait
 	mayResend := func(age time.Duration) bool {
-		if p.isSlow(now) { // only a resend brings fresh word that it is there, so the budget has no say
-			return age >= max(c.route.lag(now), timing.SlowResend)
+		if c.Patient { // only a resend brings fresh word that it is there, so the budget has no say
+			return age >= max(c.route.lag(now), timing.SlowResend+2*unread)
 		}
 		return age >= c.route.lag(now) && p.mayRetry(now)
 	}

@@ -57,13 +57,14 @@ func (m *Mesh) toldToWait(now time.Time, at *relayconn.Conn, f hop.Frame) {
 		return
 	}
 	if at == p.relayInUse() {
-		p.noteBusy(now.Add(timing.RelayWord))
+		p.restraint.slowUntil = now.Add(timing.RelayWord)
+		p.noteBusy(p.restraint.slowUntil)
 	}
 	if _, ok := p.heed(now, at); !ok {
 		return
 	}
 	m.relays.NoteCrowd(now)
-	if p.restraint.slowUntil = now.Add(timing.RelayWord); wait > 0 {
+	if wait > 0 {
 		p.restraint.waitUntil = now.Add(wait)
 		p.noteBusy(p.restraint.waitUntil.Add(timing.ComeBack))
 		m.schedule.now(p)

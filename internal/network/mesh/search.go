@@ -224,6 +224,7 @@ func (c *circuit) timedOut(now time.Time, pinged bool) (goOn bool) {
 	if at != nil {
 		delay = max(delay, at.RoundTrip())
 	}
+	delay = max(delay, p.mesh.relays.Unread(now)) // the answer may be in this device's own socket
 	silence := c.Silence(now)
 	if silence > timing.GiveUp+4*delay {
 		if c != p.current {

@@ -117,6 +117,23 @@ func TestNobodySpeaksForAHostThatHasFallenSilent(t *testing.T) {
 	})
 }
 
+func TestLittlePilesUpForAHostThatStandsStill(t *testing.T) {
+	withRelay(t, Config{}, func(t *testing.T, r *rig) {
+		h := r.host("host")
+		for i := range 100 {
+			r.visitor(i).offer(h.call())
+			time.Sleep(50 * time.Millisecond)
+		}
+		if n := len(h.callers()); n > silentAsks {
+			t.Errorf("it was given %d", n)
+		}
+		h.ping(true)
+		if r.visitor("next").offer(h.call()); len(h.callers()) != 1 {
+			t.Error("it was given nothing once it had spoken")
+		}
+	})
+}
+
 func TestAPhoneOfTheFifthReleaseIsToldThatAHostIsBusy(t *testing.T) {
 	withRelay(t, Config{}, func(t *testing.T, r *rig) {
 		h, old := r.host("host"), r.visitor("old").connect(false)
@@ -198,7 +215,7 @@ func TestAFullLinkRefusesNewcomersButNotStorage(t *testing.T) {
 			crowd = append(crowd, v)
 			v.write(v.seal(hop.KindHello, v.hello.Credential(v.pass), callTo(h.visitor, 900)))
 			time.Sleep(5 * time.Millisecond)
-			if i%100 == 99 {
+			if h.write(h.seal(hop.KindUp, nil)); i%100 == 99 {
 				storage := r.visitor(-i)
 				if storage.offer(hop.Ping{Storage: true}.Frame()); storage.wasRefused(hop.Busy) {
 					t.Error("storage was refused")

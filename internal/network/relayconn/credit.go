@@ -62,6 +62,14 @@ func (s *Set) NoteRead(now time.Time, p *datagram.Packet) {
 	}
 }
 
+// Unread is how long a packet that came now would lie in the socket.
+func (s *Set) Unread(now time.Time) time.Duration {
+	if now.Sub(s.readAt) > min(2*s.waited, timing.LineWait) { // by then, any that were behind the latest would have been read
+		return 0
+	}
+	return s.waited
+}
+
 // Served counts a live packet that the host has read. Floods, direct paths and older relays ask for no credit, and this
 // leaves visitors a share beside them.
 func (s *Set) Served() { s.pace.Earn(1.0 / packetsPerTurn) }
@@ -99,10 +107,7 @@ func (s *Set) Pressed() bool { return s.pace.Pressed() }
 // Pull is given the wait that a payment would meet in this host now, beyond the socket. It gives back the places that are due, tells the relays,
 // and returns when to call it again, or the zero time.
 func (s *Set) Pull(now time.Time, wait time.Duration) (again time.Time) {
-	if now.Sub(s.readAt) <= 2*s.waited { // by then, any that were behind it would have been read
-		wait += s.waited
-	}
-	s.pace.Observe(now, wait)
+	s.pace.Observe(now, wait+s.Unread(now))
 	for idle := 0; idle < len(s.tended); s.next++ {
 		s.next %= len(s.tended)
 		if c := s.tended[s.next]; c.owed == 0 {

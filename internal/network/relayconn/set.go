@@ -288,6 +288,9 @@ func (c *Conn) tend(now time.Time, keepalives bool) time.Time {
 		if at := c.pingAt.Add(c.pingGap()); now.Before(at) {
 			return at
 		}
+		if c.set.Unread(now) > now.Sub(c.pingAt) { // the answer may be in the socket
+			return now.Add(timing.PingGap)
+		}
 		if c.pings < pingsToFail && !c.mayPingAgain(now) {
 			return now.Add(timing.MaxResendGap)
 		}

@@ -81,6 +81,8 @@ type Session struct {
 	Peer Greeting
 	// Quorum says that both ends are storage. The owner keeps it current.
 	Quorum bool
+	// Patient says that answers are known to be late, so that even storage resends no more than any device. The owner keeps it current.
+	Patient bool
 
 	keys
 	nonce  [12]byte
@@ -205,7 +207,7 @@ func (s *Session) Expire(now time.Time, mayResend func(age time.Duration) bool) 
 	for _, c := range s.senders {
 		if c != nil && c.expire(now) {
 			s.leading = true // the peer may be answering by a way that has failed
-			if timedOut = true; c.quorum || mayResend(min(now.Sub(c.flying[0].at), now.Sub(c.probedAt))) {
+			if timedOut = true; c.quorum && !s.Patient || mayResend(min(now.Sub(c.flying[0].at), now.Sub(c.probedAt))) {
 				s.probe(now, c)
 			}
 		}
@@ -220,7 +222,7 @@ func (s *Session) Expire(now time.Time, mayResend func(age time.Duration) bool) 
 // probe resends the oldest packet's worth. If that is acknowledged and the rest are not, they are known to be lost.
 func (s *Session) probe(now time.Time, c *sender) {
 	c.probing, c.probedAt, c.spare = true, now, 1
-	if c.quorum && (c.window.isLossy() || c.timeouts > 1 && !c.isOnlyLate(now)) {
+	if c.quorum && !s.Patient && (c.window.isLossy() || c.timeouts > 1 && !c.isOnlyLate(now)) {
 		c.spare = quorumWindow / MaxPacket
 	}
 	// A callee repeats its flight too, without which the caller can read nothing.
