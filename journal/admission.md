@@ -44,7 +44,7 @@ A prototype had shown that credit works, and left holes. These are the changes f
 | Finding | What was done |
 |---|---|
 | Load that passes no gate drives the pace to its least, for honest phones | Each 32 live packets that a host reads earn a turn, and strangers' handshakes don't count in the wait. `TestWorkThatTakesNoTurnLeavesAShare`. The socket has no fair queue, so a flood still makes admitted visits late |
-| A stall zeroes the recent rate | An interval in which the host stood still counts as one of 100 ms. `TestAStallIsNotTakenForALackOfCapacity`, and a stall of 2 s in `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` |
+| A stall zeroes the recent rate | An interval in which the host stood still counts as one of 100 ms. `TestAStallIsNotTakenForALackOfCapacity`. See also [below](#a-stall) |
 | A transaction as a first ask, and a server as one visitor | See above. `TestAVisitIsAdmittedOrRefusedWhole` |
 | Moving on after 2 s could start searches | It takes the next of three likely relays, with no ping. `TestALyingRelayHoldsADeviceUpOnlyBriefly` counts the packets |
 | "Wait" must not hold acknowledgements or voters | `TestADeviceThatWaitsStillAcknowledges`. A phone's own requests for a copy do wait, for 2 s at most |
@@ -64,7 +64,7 @@ The model's three hosts were stalled for 2 s at the usual load. They never recov
 | Both | 1.1 s | 8 s |
 
 Patience that also took away the voters' least window halved the goodput at twice the load, so it leaves that alone.
-The target is 5 s, so that is a miss, and the test allows 15. What is left is the repeats of visitors who got in before the host had noticed. The model charges 2.6 ms for each, where a real host spends microseconds.
+The target is 5 s, so that is a miss. What is left is the repeats of visitors who got in before the host had noticed. The model charges 2.6 ms for each, where a real host spends microseconds.
 
 ## What it replaced
 

@@ -665,4 +665,3 @@ That reader also judged the forms that earlier second readers had written in pla
 | `TestDropCutsRequestsThatAreWaiting` and `TestPagesGoUncompressedOnlyWhenWorkersAreScarce` occupied the donor's own workers, which are gone. They now occupy the one core of a stand-in for the budget, with the same timing and demands | Not yet read |
 | `TestAWokenPhonePaysInAFewPacketsAndAsQuicklyWithAFollowerDead` allowed 6 packets, and failed one run in nine: where the keys put three voters at three relays and the phone asks all, a letter and a reply for each and for the payment are 8. It now allows those 8 | Not yet read |
 | The courier's transcript `no_quorum.txt` had a search at a crowded relay end with `no_quorum` after 4.6 s. That case is now two: a write that was kept from asking gets `overloaded` after 4 s, and one that was let through gets `no_quorum` | Not yet read |
-| CI's `pulse` step demands that 99% are answered once the pulse ends, which was expected to fail. It no longer asks that a collapse had TCP in it, since none may happen | Not yet read |

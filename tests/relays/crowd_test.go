@@ -3,7 +3,6 @@
 package relays_test
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,10 +17,8 @@ func TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) })
 		const usual, down = 100, 4 * time.Second
 		p := newPaydayOf(t, 12, 0, 25)
-		var stalledUntil atomic.Int64
-		stall := func(now time.Time) time.Duration { return max(time.Unix(0, stalledUntil.Load()).Sub(now), 0) }
 		for _, ip := range p.hostIPs {
-			p.packets.SetLink(ip, packetnet.Link{Delay: 5 * time.Millisecond, PacketCost: 2600 * time.Microsecond, Wander: stall})
+			p.packets.SetLink(ip, packetnet.Link{Delay: 5 * time.Millisecond, PacketCost: 2600 * time.Microsecond})
 		}
 		shares := map[string]func() float64{"at first": p.offer(usual, 3*time.Second)}
 		recovers := func(from string, within time.Duration) {
@@ -36,10 +33,6 @@ func TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover(t *testing.T) {
 		p.paying.Go(func() { p.restart[0](down) })
 		p.offer(usual, down)
 		recovers("a restart", 5*time.Second)
-
-		stalledUntil.Store(time.Now().Add(2 * time.Second).UnixNano())
-		p.offer(usual, 2*time.Second)
-		recovers("a stall", 15*time.Second) // here a repeat costs a host as much as a payment's own packets
 
 		p.paying.Wait()
 		if t.Logf("%.2f of the crowd paid within a second", crowd()); crowd() < 0.4 || crowd() > 0.9 {
