@@ -18,7 +18,7 @@ import (
 
 // HistoryKept returns for how long the strand keeps each commit's author and rows, or 0. It is fresh unless given [Stale].
 func (s *Strand) HistoryKept(ctx context.Context, opts ...Option) (time.Duration, error) {
-	r, err := s.roster(ctx, opts)
+	r, err := s.settings(ctx, opts)
 	if err != nil {
 		return 0, err
 	}

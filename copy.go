@@ -11,7 +11,7 @@ import (
 // DropCopy deletes this device's replica, and keeps its membership and its outbox. From then on its transactions,
 // fresh reads and live queries run on a storage device, and stale reads and [Strand.Export] fail.
 // It needs a majority, and a device that doesn't store the strand. An open transaction that has given a result ends with
-// [ErrSnapshotExpired], and other calls that are under way with [ErrClosed].
+// [ErrSnapshotExpired], and other calls that are under way with [ErrClosed]. Live queries go on.
 func (s *Strand) DropCopy(ctx context.Context) error {
 	p := s.strand()
 	if p.KeepsNoCopy() {
@@ -36,7 +36,7 @@ func acrossDrop[T any](s *Strand, run func(*txn.Manager) (T, error)) (T, error) 
 	}
 }
 
-// FetchCopy undoes [Strand.DropCopy] or [JoinOptions.NoCopy]. The copy goes on in the background: see [Strand.WaitReady].
+// FetchCopy undoes [Strand.DropCopy] or [JoinOptions.NoCopy], and needs the read capability. The copy goes on in the background: see [Strand.WaitReady].
 func (s *Strand) FetchCopy() error {
 	p := s.strand()
 	return changeOnDisk(context.Background(), p.node, p.KeepsNoCopy(), p.FetchCopy)
@@ -46,12 +46,20 @@ func (s *Strand) FetchCopy() error {
 func (s *Strand) roster(ctx context.Context, opts []Option) (*roster.Roster, error) {
 	o := gather(opts)
 	if s.readsRemotely(o) {
-		return s.strand().WholeRoster(ctx)
+		return s.strand().AskRoster(ctx, true)
 	}
 	if err := s.confirm(ctx, o); err != nil {
 		return nil, err
 	}
 	return s.strand().Roster()
+}
+
+// settings is roster for a caller that needs no other members. That is far shorter, and a confined member may have it.
+func (s *Strand) settings(ctx context.Context, opts []Option) (*roster.Roster, error) {
+	if s.readsRemotely(gather(opts)) {
+		return s.strand().AskRoster(ctx, false)
+	}
+	return s.roster(ctx, opts)
 }
 
 // readsRemotely reports whether a voter answers a read with the given options.

@@ -23,7 +23,7 @@ func (s *Strand) Withdraw(ctx context.Context, key string) (Position, error) {
 
 // KeyLifetime returns how long a [Key] that is used now will give its outcome again. It is fresh unless given [Stale].
 func (s *Strand) KeyLifetime(ctx context.Context, opts ...Option) (time.Duration, error) {
-	r, err := s.roster(ctx, opts)
+	r, err := s.settings(ctx, opts)
 	if err != nil {
 		return 0, err
 	}
@@ -52,7 +52,7 @@ func (s *Strand) KeepForgettingKeys(ctx context.Context, on bool) (Position, err
 
 // ForgetsKeys reports whether the strand has that order. It is fresh unless given [Stale].
 func (s *Strand) ForgetsKeys(ctx context.Context, opts ...Option) (bool, error) {
-	r, err := s.roster(ctx, opts)
+	r, err := s.settings(ctx, opts)
 	if err != nil {
 		return false, err
 	}

@@ -81,7 +81,7 @@ func positionOf(r strand.Receipt, err error) (Position, error) { return r.Positi
 // Grant replaces the capabilities of who, which is a member's name or id, a device's id, a unique prefix of an id,
 // or a device's name as MEMBER/DEVICE.
 //
-// can is a comma-separated list of read, write, insert:TABLE, update:TABLE, delete:TABLE, schema, invite, devices,
+// can is a comma-separated list of read, write, select:VIEW, select:VIEW/COLUMN, insert:TABLE, update:TABLE, delete:TABLE, schema, invite, devices,
 // storage and admin. Storage belongs to a device and the rest to its member. "storage" alone adds storage and changes
 // nothing else. Naming a device without "storage" takes its storage away.
 func (s *Strand) Grant(ctx context.Context, who, can string) (Position, error) {

@@ -94,12 +94,15 @@ func (s *Strand) strand() *part {
 	return p
 }
 
-// outlast runs a long wait, and runs it again if it failed because it was folded, or its node was damaged or found that it had joined again.
+// outlast runs a long wait, and runs it again if it failed because it was folded, its copy was dropped, or its node was damaged or found that it had joined again.
 func (s *Strand) outlast(ctx context.Context, wait func(*part) error) error {
 	for {
 		p := s.strand()
 		err := wait(p)
 		if err != nil && isClosed(p.Closed()) && s.strand().Membership().GetJoinedAt() > p.Membership().GetJoinedAt() {
+			continue
+		}
+		if dropped := errors.Is(err, ErrClosed) && p.Transactions().Retired(); dropped && p.node.Reopen(p.Strand) == nil && s.strand().Strand != p.Strand {
 			continue
 		}
 		if errors.Is(err, ErrClosed) && !p.Use() && s.strand() != p {

@@ -87,7 +87,7 @@ func (s migrating) Progress(ctx context.Context) (had migration.Progress, _ erro
 	if err != nil {
 		return had, err
 	}
-	r, err := s.roster(ctx, nil)
+	r, err := s.settings(ctx, nil)
 	if err != nil {
 		return had, err
 	}
@@ -144,7 +144,7 @@ func (s *Strand) migrateIfOwn(ctx context.Context, list []migration.Migration) (
 
 // signOfAnotherApplication returns "" if there is none.
 func (s *Strand) signOfAnotherApplication(ctx context.Context, list []migration.Migration) (string, error) {
-	r, err := s.roster(ctx, nil)
+	r, err := s.settings(ctx, nil)
 	if err != nil {
 		return "", err
 	}
@@ -173,7 +173,7 @@ func (s *Strand) signOfAnotherApplication(ctx context.Context, list []migration.
 
 // MigrationKey returns the public key whose signed migrations any member may apply, or "". It is fresh unless given [Stale].
 func (s *Strand) MigrationKey(ctx context.Context, opts ...Option) (string, error) {
-	r, err := s.roster(ctx, opts)
+	r, err := s.settings(ctx, opts)
 	if err != nil {
 		return "", err
 	}

@@ -149,7 +149,7 @@ func (n *Node) keepReplacing(ctx context.Context) {
 
 // joinedLater reports whether another device is a member, and has joined since this one did.
 func (s *Strand) joinedLater(ctx context.Context, device string) (bool, error) {
-	r, err := s.strand().WholeRoster(ctx)
+	r, err := s.strand().AskRoster(ctx, true)
 	if err != nil {
 		return false, err
 	}

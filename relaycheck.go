@@ -62,7 +62,7 @@ func (s *Strand) presentRelays(ctx context.Context, briefly bool) (listed []stri
 		ctx, cancel = context.WithTimeout(ctx, timing.TryElsewhere)
 		defer cancel()
 	}
-	r, err := s.strand().WholeRoster(ctx)
+	r, err := s.strand().AskRoster(ctx, true)
 	if err != nil {
 		return s.strand().Membership().GetRelays(), true, err
 	}

@@ -18,7 +18,7 @@ type Role struct {
 
 // Roles lists the strand's roles, by name. It is fresh unless given [Stale].
 func (s *Strand) Roles(ctx context.Context, opts ...Option) ([]Role, error) {
-	r, err := s.roster(ctx, opts)
+	r, err := s.settings(ctx, opts)
 	if err != nil {
 		return nil, err
 	}

@@ -35,6 +35,8 @@ type Status struct {
 	Level int `json:"level"`
 	// NoCopy says that the device keeps no replica, so that it has no position, checksum or size.
 	NoCopy bool `json:"no_copy,omitempty"`
+	// Confined says that its member reads only through select capabilities, so that it can keep none.
+	Confined bool `json:"confined"`
 	// Checksum is equal on replicas that hold the same state.
 	Checksum string `json:"checksum"`
 	Bytes    int64  `json:"bytes"`
@@ -115,7 +117,7 @@ func (s *Strand) status() Status {
 		Storage: convert(known.Storage, ids.Device.String), Queued: known.Queued, CatchUp: progressOf(known.CatchUp),
 		Paths: map[string]Path{}, Relays: network.Relays(s.strand().ID()), Warnings: known.Warnings,
 	}
-	if known.Removed {
+	if status.Confined = s.strand().IsConfined(); known.Removed {
 		status.State = Removed
 	} else if known.Ready && known.CatchUp == nil {
 		status.State = Ready

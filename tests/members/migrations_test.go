@@ -102,3 +102,27 @@ func TestAFailedMigrationChangesNoRoleAndARestoredStrandMigratesAgain(t *testing
 	}
 	n.Shows(n.Root, "SELECT coins FROM pot", "[[100]]")
 }
+
+func TestMigrationsGiveSelectButOnlyAnAdminsConfines(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	files := []strandline.Migration{
+		{Name: "1.sql", SQL: "-- strandline: grant select:rich to member\nCREATE VIEW rich AS SELECT id FROM accounts WHERE balance > 100"},
+		{Name: "2.sql", SQL: "-- strandline: grant select:notes to member\n-- strandline: revoke select:rich from member\nSELECT 'a secret'"},
+		{Name: "3.sql", SQL: "SELECT json_extract('{}', 'balance ' || balance) FROM accounts"},
+	}
+	signed, key := signMigrations(t, files)
+	must(n.Root.SetMigrationKey(n.Ctx, key))
+	must(n.Root.SetRole(n.Ctx, "member", "insert:notes"))
+	eve := n.JoinWithoutCopy("eve", "")
+	n.Is(errOf(eve.Migrate(n.Ctx, signed[:1])), strandline.ErrForbidden)
+	must(n.Root.Migrate(n.Ctx, signed[:1]))
+	n.Shows(eve, "SELECT count(*) FROM rich", "[[0]]")
+	n.Is(errOf(eve.Query(n.Ctx, strandline.SQL(testkit.FirstBalance))), strandline.ErrForbidden)
+
+	done, err := eve.Migrate(n.Ctx, signed)
+	if n.Is(err, strandline.ErrSQL); done.Version != 2 || strings.Contains(err.Error(), "100") {
+		t.Errorf("it got to %+v, and was told: %v", done, err)
+	}
+	n.Shows(eve, "SELECT count(*) FROM notes", "[[0]]")
+	n.Is(errOf(eve.Query(n.Ctx, strandline.SQL("SELECT * FROM rich"))), strandline.ErrForbidden)
+}

@@ -78,6 +78,8 @@ export interface Membership {
   device: string
   /** The device knows that it has been removed. */
   removed: boolean
+  /** Its member reads only through `select:` capabilities, as far as the device has heard. */
+  confined: boolean
 }
 
 /** What a link says of itself. Whoever made it chose these words, and the strand's own record decides. */

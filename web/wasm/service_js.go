@@ -102,7 +102,10 @@ func (s *service) membership() any {
 		return js.Undefined()
 	}
 	id, name := s.device.Strand()
-	return object{"strand": name, "strandId": id.String(), "member": s.device.Member(), "device": s.device.ID().String(), "removed": s.device.Removed()}
+	return object{
+		"strand": name, "strandId": id.String(), "member": s.device.Member(), "device": s.device.ID().String(),
+		"removed": s.device.Removed(), "confined": s.device.Confined(),
+	}
 }
 
 func linkTo(l invite.Link) object {

@@ -430,6 +430,7 @@ func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) 
 		h.refuse(failure.New(failure.Overloaded, "the strand's only storage device can't read its disk at present: %v", o.Err), j)
 	default:
 		j.committed = o.Wrote
+		h.hideMigration(j, &o)
 		verdict, err := h.conclude(o)
 		if err == nil && o.Err == nil {
 			verdict.FailedPart = protocol.Brief(wire.FailureOf(programs.FirstFailure(o.Results)))
@@ -461,7 +462,7 @@ func (h *head) runOp(j *job) (*wire.Verdict, error) {
 	if err := h.lapseInvitations(latest); err != nil {
 		return nil, err
 	}
-	context := roster.Context{Strand: h.Strand, Actor: j.from, Now: h.open.now, Latest: latest, Position: h.position + 1, Seated: h.mayBeSeated}
+	context := roster.Context{Strand: h.Strand, Actor: j.from, Now: h.open.now, Latest: latest, Position: h.position + 1, Seated: h.mayBeSeated, LevelOf: h.LevelOf}
 	context.Earliest, context.Applied, context.History = earliest, h.Replica.State().Index, h.history()
 	context.CanGoOnWith, context.JoinsWithoutCopy = h.CanGoOnWith, j.tx.GetRoomPages() == 0
 	if h.SoleClock != nil {

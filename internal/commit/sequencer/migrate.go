@@ -3,6 +3,7 @@ package sequencer
 import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/migration"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -31,7 +32,7 @@ func (h *head) permitMigration(program []byte, holds caps.Set) (*roster.Permit, 
 	switch next := h.roster.Migrations.Skipped.Next(version); {
 	case next <= version && next == m.Version:
 		permit, err := h.roster.PermitSkipped(m, holds, version)
-		return &permit, err
+		return h.checkSelects(permit, err)
 	case next <= version:
 		return nil, failure.New(failure.Rejected, "it follows version %d, and the strand's roles have had only %d migrations: an admin must migrate it first", m.Version-1, next-1)
 	case next != m.Version:
@@ -41,7 +42,21 @@ func (h *head) permitMigration(program []byte, holds caps.Set) (*roster.Permit, 
 	if err == nil && len(permit.Unheld) > 0 {
 		err = h.checkRevoked(permit.Unheld)
 	}
+	return h.checkSelects(permit, err)
+}
+
+func (h *head) checkSelects(permit roster.Permit, err error) (*roster.Permit, error) {
+	if err == nil {
+		err = h.roster.CheckSelects(permit, roster.Context{Seated: h.mayBeSeated, LevelOf: h.LevelOf})
+	}
 	return &permit, err
+}
+
+// hideMigration keeps a confined member from the rows and values of a migration, which has run with more than its rights.
+func (h *head) hideMigration(j *job, o *engine.Outcome) {
+	if j.permit != nil && h.roster.IsConfined(j.from) {
+		o.Results, o.Err = nil, engine.WithoutValues(o.Err)
+	}
 }
 
 // checkRevoked refuses a revocation that names no table, since the right that was meant would stay.

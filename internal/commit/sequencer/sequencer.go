@@ -90,6 +90,8 @@ type Options struct {
 	Unproven, OldSeat bool
 	// LacksLeaps reports whether a device is known to run a program that can't keep a changelog across a leap. It may be nil.
 	LacksLeaps func(ids.Device) bool
+	// LevelOf goes by a device's last handshake.
+	LevelOf func(ids.Device) level.Level
 	// BackedUp reports whether entries are waiting for room on the links to a majority. It may be nil.
 	BackedUp func() bool
 	// WakeUp has a device woken, without waiting. It is nil if this node wakes none.

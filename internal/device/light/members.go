@@ -48,3 +48,6 @@ func (d *Device) Remove(ctx context.Context, key, who string) (uint64, error) {
 		return txn.Receipt{Position: position}, err
 	})
 }
+
+// Confined reports whether the device's member reads only through its select capabilities, as far as the device knows.
+func (d *Device) Confined() bool { return d.strand.Outline().IsConfined(d.ID()) }

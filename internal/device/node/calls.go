@@ -98,13 +98,14 @@ func (n *Node) callSelf(ctx context.Context, id ids.Strand, call *wire.Call, pro
 func (n *Node) answer(ctx context.Context, s *strand.Strand, from ids.Device, call *wire.Call, promise member.Promise) (reply *wire.Reply, err error) {
 	err = errFailed
 	task.Report(n.device.PanicsOf(s.ID()), func() {
-		if token := call.GetPoolTable(); token != nil {
-			reply, err = placement.ServeTable(ctx, s, token)
-		} else if asked, ok := call.GetRequest().(*wire.Call_PoolWaits); ok {
-			reply, err = n.serveWaits(ctx, s, from, asked.PoolWaits)
-		} else {
-			reply, err = s.Router().Serve(ctx, from, call, promise)
-		}
+		reply, err = s.Router().Screen(from, call, func() (*wire.Reply, error) {
+			if token := call.GetPoolTable(); token != nil {
+				return placement.ServeTable(ctx, s, token)
+			} else if asked, ok := call.GetRequest().(*wire.Call_PoolWaits); ok {
+				return n.serveWaits(ctx, s, from, asked.PoolWaits)
+			}
+			return s.Router().Serve(ctx, from, call, promise)
+		})
 	})
 	return reply, err
 }

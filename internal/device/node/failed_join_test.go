@@ -15,7 +15,7 @@ import (
 )
 
 func (d *device) hasOpen(l invite.Link) bool {
-	r, err := d.strand().WholeRoster(d.Context())
+	r, err := d.strand().AskRoster(d.Context(), true)
 	d.must(err)
 	return slices.ContainsFunc(r.Invitations, func(v roster.Invitation) bool { return v.ID == l.ID() })
 }

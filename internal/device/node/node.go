@@ -187,6 +187,7 @@ func Open(c Config) (*Node, error) {
 	})
 	n.device.Rerouted = func() { task.Notify(n.rerouted) }
 	n.device.Moved = n.fileTicketsNow
+	n.device.DroppedCopy = func(s *strand.Strand) { n.spawn(func() { _ = n.Reopen(s) }) } // which has logged a failure
 	n.device.Rename = n.rename
 	n.host = newHost(n)
 	if err := n.start(); err != nil {

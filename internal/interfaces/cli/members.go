@@ -20,6 +20,8 @@ const capsHelp = `CAPS is a comma-separated list of:
   read           query the strand
   write          change any table; implies read
   insert:TABLE   only insert into that table or view; likewise update:TABLE and delete:TABLE
+  select:VIEW    query that view or table; without read, the member sees nothing else, and keeps no copy
+  select:VIEW/COLUMN   the same, but only by WHERE COLUMN = ?
   schema         create, alter and drop
   invite         invite others, granting no more than one holds
   devices        add and remove one's own devices
@@ -31,7 +33,7 @@ const whoHelp = "WHO is a member's name or id, a device's id, or a device's name
 // completeCaps completes the last item of a list of capabilities.
 func completeCaps(_ *cobra.Command, _ []string, typed string) (choices []cobra.Completion, _ cobra.ShellCompDirective) {
 	before := typed[:strings.LastIndex(typed, ",")+1]
-	for _, name := range []string{"read", "write", "insert:", "update:", "delete:", "schema", "invite", "devices", "storage", "admin"} {
+	for _, name := range []string{"read", "write", "select:", "insert:", "update:", "delete:", "schema", "invite", "devices", "storage", "admin"} {
 		choices = append(choices, before+name)
 	}
 	return choices, cobra.ShellCompDirectiveNoFileComp | cobra.ShellCompDirectiveNoSpace

@@ -1192,7 +1192,9 @@ type Standing struct {
 	// From an only voter: it can't lead, since its relays have failed to witness its disk.
 	Unwitnessed bool `protobuf:"varint,130,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
 	// The voter has slept before, as a laptop does, so a device is not to count on it next time.
-	Sleeps        bool `protobuf:"varint,50,opt,name=sleeps,proto3" json:"sleeps,omitempty"`
+	Sleeps bool `protobuf:"varint,50,opt,name=sleeps,proto3" json:"sleeps,omitempty"`
+	// The asker's member reads only through its select capabilities, so the asker can keep no copy.
+	Confined      bool `protobuf:"varint,170,opt,name=confined,proto3" json:"confined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1454,6 +1456,13 @@ func (x *Standing) GetUnwitnessed() bool {
 func (x *Standing) GetSleeps() bool {
 	if x != nil {
 		return x.Sleeps
+	}
+	return false
+}
+
+func (x *Standing) GetConfined() bool {
+	if x != nil {
+		return x.Confined
 	}
 	return false
 }
@@ -5344,7 +5353,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
 	"\tINSISTENT\x10\x02\"\x06\n" +
-	"\x04Busy\"\xb3\b\n" +
+	"\x04Busy\"\xd0\b\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -5385,7 +5394,8 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\fawaits_relay\x18\x16 \x01(\bR\vawaitsRelay\x12\x1a\n" +
 	"\bdisowned\x18\x17 \x01(\bR\bdisowned\x12!\n" +
 	"\vunwitnessed\x18\x82\x01 \x01(\bR\vunwitnessed\x12\x16\n" +
-	"\x06sleeps\x182 \x01(\bR\x06sleepsB\v\n" +
+	"\x06sleeps\x182 \x01(\bR\x06sleeps\x12\x1b\n" +
+	"\bconfined\x18\xaa\x01 \x01(\bR\bconfinedB\v\n" +
 	"\t_checksumB\n" +
 	"\n" +
 	"\b_follows\"\x8b\x01\n" +

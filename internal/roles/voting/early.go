@@ -62,6 +62,9 @@ func (v *voter) sealWords(entry consensus.Position, after pages.Checksum, wanted
 			continue
 		}
 		m := &wire.Early{Verdicts: w.Verdicts, Checksum: uint64(after)}
+		if v.Replica.State().Roster.HidesFrom(w.To) {
+			m.Checksum = 0
+		}
 		if w.Contended && feed.MayGetAhead(v.Replica, w.To, v.Device.Network) {
 			if entries == nil {
 				entries = feed.Ahead(v.Replica, entry.Index, early.MaxBytes/2)

@@ -172,6 +172,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Unasked:     gauge{v, quota.Unasked},
 		RelayClocks: v.relayClocks,
 		LacksLeaps:  v.LacksLeaps,
+		LevelOf:     v.Device.Network.Level,
 		Incarnation: v.Device.Witness.Incarnation(), Unproven: v.excused.Load(), OldSeat: v.shared.OldSeats[v.Membership().GetSeat()],
 		HasMostMemory: v.hasMostMemory,
 		Oversized:     &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.ledSince), Send: v.Strand.Send, Logger: v.Log,

@@ -14,7 +14,7 @@ import (
 // Cap is a capability that concerns the whole strand. Several can be joined with |.
 type Cap uint8
 
-// The capabilities. Admin implies all but Storage, and Write, Schema and any table capability imply Read.
+// The capabilities. Admin implies all but Storage, and Write and Schema imply Read. So does a table capability, in a set without Selects.
 const (
 	Read    Cap = 1 << iota // query the strand
 	Write                   // change any row of any table but the system's
@@ -23,9 +23,11 @@ const (
 	Devices                 // add and remove one's own devices
 	Storage                 // vote; held by a device and never inherited
 	Admin                   // grant, remove and recover
+	// Selects is a mark, which any select:NAME sets. It outlasts the last of those, so that revoking never widens access.
+	Selects
 )
 
-var capNames = [...]string{"read", "write", "schema", "invite", "devices", "storage", "admin"}
+var capNames = [...]string{"read", "write", "schema", "invite", "devices", "storage", "admin", "select"}
 
 func (c Cap) String() string {
 	var names []string
@@ -35,11 +37,12 @@ func (c Cap) String() string {
 	return strings.Join(names, ",")
 }
 
-// Verb is a way to change one table or view.
+// Verb is a way to use one table or view.
 type Verb string
 
 // The verbs.
 const (
+	Select Verb = "select"
 	Insert Verb = "insert"
 	Update Verb = "update"
 	Delete Verb = "delete"
@@ -79,7 +82,9 @@ func Parse(text string) (Set, error) {
 			if err != nil {
 				return Set{}, err
 			}
-			tables = append(tables, grant)
+			if tables = append(tables, grant); isSelect(grant) {
+				s.held |= Selects
+			}
 		}
 	}
 	s.tables = join(tables)
@@ -99,16 +104,22 @@ func parseGrant(item string) (string, error) {
 	verb, table, _ := strings.Cut(item, ":")
 	verb, table = strings.TrimSpace(verb), strings.TrimSpace(table)
 	switch {
-	case !slices.Contains([]Verb{Insert, Update, Delete}, Verb(verb)):
-		return "", failure.New(failure.Invalid, "%q is not a capability: choose from %s, insert:TABLE, update:TABLE and delete:TABLE",
-			item, strings.Join(capNames[:], ", "))
+	case !slices.Contains([]Verb{Select, Insert, Update, Delete}, Verb(verb)):
+		return "", failure.New(failure.Invalid, "%q is not a capability: choose from %s, select:TABLE, insert:TABLE, update:TABLE and delete:TABLE",
+			item, strings.Join(capNames[:len(capNames)-1], ", "))
 	case table == "" || !utf8.ValidString(table) || strings.ContainsFunc(table, unicode.IsControl):
 		return "", failure.New(failure.Invalid, "%q needs the name of a table or view, as in %s:payments", item, verb)
+	case Verb(verb) == Select && (strings.Count(table, "/") > 1 || table[0] == '/' || strings.HasSuffix(table, "/")):
+		return "", failure.New(failure.Invalid, "%q needs a view and at most one column, as in select:photo/hash", item)
+	case Verb(verb) == Select && (strings.HasPrefix(table, "strand_") || strings.HasPrefix(table, "sqlite_")):
+		return "", failure.New(failure.Invalid, "%q can't be granted: show what is needed of a system table by a view", item)
 	case strings.HasPrefix(table, "strand_") || strings.HasPrefix(table, "sqlite_"):
 		return "", failure.New(failure.Invalid, "%q can't be granted: system tables are read-only", item)
 	}
 	return verb + ":" + table, nil
 }
+
+func isSelect(grant string) bool { return strings.HasPrefix(grant, "select:") }
 
 // Fold lowers ASCII letters only, which is how SQLite compares names.
 func Fold(name string) string {
@@ -161,19 +172,41 @@ func (s Set) Has(c Cap) bool {
 	if all&Admin != 0 {
 		all |= Write | Schema | Invite | Devices
 	}
-	if all&(Write|Schema) != 0 || s.tables != "" {
+	if all&(Write|Schema) != 0 || s.tables != "" && !s.IsMarked() {
 		all |= Read
 	}
 	return all&c == c
 }
 
+// IsMarked reports whether s has [Selects].
+func (s Set) IsMarked() bool { return s.held&Selects != 0 }
+
+// Confined reports whether s reads only through its select capabilities.
+func (s Set) Confined() bool { return s.IsMarked() && !s.Has(Read) }
+
+// KeysOf returns the columns by which s may look up a view's rows, as in select:photo/hash.
+func (s Set) KeysOf(view string) (columns []string) {
+	for _, grant := range s.grants() {
+		if column, ok := strings.CutPrefix(grant, "select:"+view+"/"); ok {
+			columns = append(columns, column)
+		}
+	}
+	return columns
+}
+
 // ChangesData reports whether s allows any change to rows or to the schema.
-func (s Set) ChangesData() bool { return s.Has(Write) || s.Has(Schema) || s.tables != "" }
+func (s Set) ChangesData() bool {
+	// Grants are sorted, and select comes between insert and update.
+	last := s.tables[strings.LastIndexByte(s.tables, ',')+1:]
+	return s.Has(Write) || s.Has(Schema) || s.tables != "" && (!isSelect(s.tables) || !isSelect(last))
+}
 
 // Allows reports whether s may apply verb to a table or view.
 func (s Set) Allows(verb Verb, table string) bool {
-	if s.Has(Write) {
+	if s.Has(Write) || verb == Select && s.Has(Read) {
 		return true
+	} else if verb == Select && strings.Contains(table, "/") { // such a grant names a column
+		return false
 	}
 	table = Fold(table)
 	for grant := range strings.SplitSeq(s.tables, ",") {
@@ -186,11 +219,13 @@ func (s Set) Allows(verb Verb, table string) bool {
 
 // Covers reports whether s allows everything that other does.
 func (s Set) Covers(other Set) bool {
-	if !s.Has(other.held) {
+	if !s.Has(other.held&^Selects) || other.Has(Read) && !s.Has(Read) {
 		return false
 	}
 	mine := s.grants()
-	return s.Has(Write) || !slices.ContainsFunc(other.grants(), func(g string) bool { return !slices.Contains(mine, g) })
+	return s.Has(Write) || !slices.ContainsFunc(other.grants(), func(g string) bool {
+		return !slices.Contains(mine, g) && (!isSelect(g) || !s.Allows(Select, tableOf(g)))
+	})
 }
 
 // With returns s with c granted.
@@ -200,10 +235,10 @@ func (s Set) With(c Cap) Set { return Set{s.held | c, s.tables} }
 func (s Set) Without(c Cap) Set { return Set{s.held &^ c, s.tables} }
 
 // IsOfTables reports whether s holds capabilities for single tables, and no others.
-func (s Set) IsOfTables() bool { return s.held == 0 && s.tables != "" }
+func (s Set) IsOfTables() bool { return s.held&^Selects == 0 && s.tables != "" }
 
 // ChangeTables returns s with the capabilities for single tables of one set, and without those of another.
 func (s Set) ChangeTables(gives, takes Set) Set {
 	taken := takes.grants()
-	return Set{s.held, join(slices.DeleteFunc(append(s.grants(), gives.grants()...), func(g string) bool { return slices.Contains(taken, g) }))}
+	return Set{s.held | gives.held&Selects, join(slices.DeleteFunc(append(s.grants(), gives.grants()...), func(g string) bool { return slices.Contains(taken, g) }))}
 }

@@ -13,13 +13,14 @@ func TestParse(t *testing.T) {
 		"":                                       "",
 		" Admin , read,,":                        "read,admin",
 		"update:B,insert: Pay ,INSERT:pay,write": "write,insert:pay,update:b",
+		"select:Photo/Hash,devices":              "devices,select,select:photo/hash",
 		"delete:Été":                             "delete:Été",
 	} {
 		if got, err := Parse(text); err != nil || got.String() != want {
 			t.Errorf("Parse(%q) = %q, %v; want %q", text, got, err, want)
 		}
 	}
-	for _, text := range []string{"root", "insert", "insert:", "read:t", "insert:strand_members", "delete:a\nb", strings.Repeat("read,", maxText)} {
+	for _, text := range []string{"root", "insert", "insert:", "read:t", "insert:strand_members", "select:strand_members", "select:a/", "select:/a", "select:a/b/c", "delete:a\nb", strings.Repeat("read,", maxText)} {
 		if _, err := Parse(text); !errors.Is(err, failure.Invalid) {
 			t.Errorf("Parse(%.20q) gave %v", text, err)
 		}
@@ -41,6 +42,12 @@ func TestCovers(t *testing.T) {
 		{"insert:t", "update:t", false},
 		{"insert:tt", "insert:t", false},
 		{"invite", "read", false},
+		{"read", "select:t,select:v/k", true},
+		{"select:v,insert:t", "select:v/k,insert:t", true},
+		{"select:v/k", "select:v", false},
+		{"select:v/k", "select:v/j", false},
+		{"select:v,insert:t", "insert:t", false}, // which could read everything
+		{"select:v", "read", false},
 		{"", "", true},
 	} {
 		if got := MustParse(c.held).Covers(MustParse(c.wanted)); got != c.covers {
@@ -56,6 +63,18 @@ func TestOperations(t *testing.T) {
 	}
 	if !s.Allows(Insert, "PAY") || s.Allows(Update, "pay") || s.Allows(Insert, "pa") || s.Has(Read|Write) {
 		t.Errorf("%q allows the wrong things", s)
+	}
+}
+
+func TestRevokingTheLastSelectWidensNothing(t *testing.T) {
+	s := MustParse("insert:pay").ChangeTables(MustParse("select:dm"), Set{}).ChangeTables(Set{}, MustParse("select:dm"))
+	if s = MustParse(s.String()); !s.Confined() || s.Has(Read) || s.Allows(Select, "dm") || !s.ChangesData() || s.With(Read).Confined() {
+		t.Errorf("got %q", s)
+	}
+	for text, changes := range map[string]bool{"select:a,select:b": false, "select:a,update:a": true, "delete:a,select:a": true, "select": false} {
+		if MustParse(text).ChangesData() != changes {
+			t.Errorf("%q changes data: %t", text, !changes)
+		}
 	}
 }
 

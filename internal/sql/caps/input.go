@@ -8,7 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 )
 
-var slip = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile("^[\"'`[]|\\b(insert|update|delete)\\s*:") })
+var slip = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile("^[\"'`[]|\\b(select|insert|update|delete)\\s*:") })
 
 // ParseInput is [Parse] for a list that a person wrote. It also refuses those that can't mean what they would be taken for.
 // Parse must go on taking them, since strands have stored some.
@@ -37,7 +37,15 @@ func (s Set) CheckNames() error {
 func (s Set) Tables() []string {
 	tables := s.grants()
 	for i, grant := range tables {
-		_, tables[i], _ = strings.Cut(grant, ":")
+		tables[i] = tableOf(grant)
 	}
 	return tables
+}
+
+func tableOf(grant string) string {
+	_, table, _ := strings.Cut(grant, ":")
+	if isSelect(grant) {
+		table, _, _ = strings.Cut(table, "/")
+	}
+	return table
 }

@@ -30,7 +30,7 @@ func errLacks(verb caps.Verb, table string) *failure.Error {
 func (c *conn) permit(s *sqltext.Shape) error {
 	held := c.world.env.Caps
 	switch {
-	case !held.Has(caps.Read):
+	case !held.Has(caps.Read) && !held.Confined(): // whose own text never gets here
 		return forbidden("running SQL needs the read capability")
 	case s.Class == sqltext.ClassQuery, s.Optimizes(): // planOptimize has judged that
 		return nil

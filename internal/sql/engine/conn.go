@@ -14,6 +14,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
@@ -62,6 +63,17 @@ type conn struct {
 	lastAction sqlite3.AuthorizerActionCode
 	// mayDefineTemporary is set while the statement in hand is a temporary table's, view's or index's definition.
 	mayDefineTemporary bool
+
+	// windows lends the window in which a confined member's statement runs, and window is that while it does.
+	windows *windows
+	window  *window
+	panes   map[caps.Set]*panes
+	// applying is the change that such a statement has listed, while it is made.
+	applying *rowChange
+	// lender is set if this is a window in use. Its memory counts as that connection's.
+	lender *conn
+	// windowOverflowed says that the last window's stack has.
+	windowOverflowed bool
 
 	transaction
 	reader  programs.Reader
@@ -147,7 +159,7 @@ func (c *conn) configure() error {
 		return errors.Join(defensive, trustedSchema, c.world.install(c.db, c.module), c.module.runEveryCheck(), c.module.inspectWithoutChecks(),
 			c.module.beforeGrowth(c.draw),
 			c.module.watchVirtualTables(func() { c.schema.partial = true }),
-			c.db.CreateFunction(noteGivenID, 1, sqlite3.DIRECTONLY, c.noteGivenID),
+			c.db.CreateFunction(noteGivenID, 1, sqlite3.DIRECTONLY, c.noteGivenID), c.defineChangeFunctions(),
 			c.db.Exec(commonSettings), c.db.SetAuthorizer(c.authorize))
 	})
 }
@@ -215,10 +227,14 @@ func (c *conn) explainPanic(p any) error {
 	switch {
 	case fromSystem:
 		return failure.New(failure.Overloaded, "the device that ran the transaction has no memory left for it (%s)", text)
-	case c.module.stackOverflowed():
+	case c.module.stackOverflowed() || c.windowOverflowed:
 		return failure.New(failure.TooLarge, "the statement is nested too deeply: simplify it")
 	case strings.HasSuffix(text, "out of memory"):
-		return programs.ErrTooLarge("the transaction's memory", MaxMemory, "work on fewer rows at a time")
+		return errTooMuchMemory()
 	}
 	return failure.New(failure.SQL, "SQLite could not run the statement: %s", text)
+}
+
+func errTooMuchMemory() error {
+	return programs.ErrTooLarge("the transaction's memory", MaxMemory, "work on fewer rows at a time")
 }

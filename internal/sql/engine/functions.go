@@ -51,6 +51,11 @@ type world struct {
 	// notified are the members that strand_notify() has named, even in what was rolled back: a needless wake-up does no harm.
 	notified map[string]struct{}
 
+	// inWindow is set in a window's world. In its host's, shown and windowUUIDs last from one window to the next.
+	inWindow    bool
+	shown       shownCounts
+	windowUUIDs uint64
+
 	// refusal is the reason behind the error that a callback has just given SQLite.
 	refusal *failure.Error
 	// rewrites is set for a contended transaction.
@@ -79,6 +84,7 @@ func (w *world) enter(db *sqlite3.Conn, env programs.Env) {
 // forgetWrites hides the writes so far from changes(), total_changes() and last_insert_rowid().
 func (w *world) forgetWrites(db *sqlite3.Conn) {
 	w.changed, w.inserted, w.changes, w.changesWas = false, false, 0, db.TotalChanges()
+	w.shown = shownCounts{}
 	db.SetLastInsertRowID(0)
 }
 
@@ -221,7 +227,8 @@ func (w *world) allowModifiers(ctx sqlite3.Context, modifiers []sqlite3.Value) b
 func (w *world) source() *rand.ChaCha8 {
 	if w.seededFor != w.statement {
 		var input [40]byte
-		binary.BigEndian.PutUint64(input[copy(input[:], w.env.Seed[:]):], uint64(w.statement))
+		seed := w.seed()
+		binary.BigEndian.PutUint64(input[copy(input[:], seed[:]):], uint64(w.statement))
 		if w.random == nil {
 			w.random = new(rand.ChaCha8)
 		}

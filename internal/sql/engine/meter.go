@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -75,11 +76,25 @@ func (m *meter) cover(ctx context.Context, bytes int64) error {
 // held is about the memory of the connection and its transaction.
 func (c *conn) held() int64 {
 	written := int64(len(c.file.written)) * pages.Size
+	if w := c.window; w != nil {
+		return c.heldAlone(written) + w.heldAlone(0) + int64(w.fetchedBytes)
+	}
+	return c.heldAlone(written)
+}
+
+func (c *conn) heldAlone(written int64) int64 {
 	return c.module.footprint() + c.meter.pageCopies*written + c.file.scratchMemory + resultCopies*int64(c.out.size())
 }
 
 // draw precedes taking more memory, and may wait for it. A failure ends the transaction.
 func (c *conn) draw(more int64) error {
+	if c.lender != nil {
+		return c.lender.draw(more)
+	}
+	if c.window != nil && c.module.footprint()+c.window.module.footprint() > MaxMemory {
+		c.file.err = cmp.Or[error](c.file.err, errTooMuchMemory())
+		return c.file.err
+	}
 	ctx := c.watchdog.caller
 	if c.meter.claim == nil || ctx == nil {
 		return nil

@@ -33,6 +33,7 @@ const (
 // and runs no timer. It is safe for concurrent use.
 type Pool struct {
 	spareDir string
+	windows  *windows
 	lanes    lanes
 	memory   *ration.Budget
 
@@ -68,7 +69,7 @@ func (p *Pool) TempDir() string { return p.spareDir }
 
 // NewPool returns an empty pool. spareDir, unless empty, takes the temporary files that don't fit in TMPDIR.
 func NewPool(spareDir string) *Pool {
-	p := &Pool{longestLiveRun: longestLiveRun, spareDir: spareDir, lanes: newLanes()}
+	p := &Pool{longestLiveRun: longestLiveRun, spareDir: spareDir, lanes: newLanes(), windows: &windows{spareDir: spareDir}}
 	p.resting.bySchema = map[schemaName][]*list.Element{}
 	p.FitMemory(0)
 	p.awaitedTurns = newReadTurns()
@@ -90,6 +91,7 @@ func (p *Pool) Close() {
 	p.closed = true
 	p.mu.Unlock()
 	p.closeIdle(func(*pooled) bool { return true })
+	p.windows.close()
 }
 
 // Rest closes the idle connections of a strand's transactions.
@@ -216,6 +218,7 @@ func (p *Pool) obtain(src pages.Source, writes bool) (*pooled, error) {
 	if err != nil {
 		return nil, err
 	}
+	conn.windows = p.windows
 	return &pooled{conn: conn, writes: writes}, nil
 }
 

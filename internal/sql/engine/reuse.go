@@ -97,6 +97,7 @@ func (c *conn) adopt(src pages.Source, sameSchema bool) bool {
 		c.members.clear()
 		c.system.clear()
 		clear(c.tables)
+		clear(c.panes)
 		c.namesPrivate, c.named, c.quarantine = nil, nil, quarantineCache{}
 		return c.observeSchema(func() error { return c.exec("PRAGMA writable_schema = RESET") })
 	}) == nil

@@ -54,6 +54,9 @@ type prepared struct {
 	copiesRecords bool      // see planCopy
 	skippedChecks []check
 
+	outlined *prepared // see outline
+	inUse    bool      // by a window's cursor
+
 	wanted   bool // by a cache, when it was compiled
 	cached   bool
 	lastUsed uint64
@@ -131,7 +134,7 @@ func (s *statementCache) clear() {
 
 // release frees a statement that no cache holds.
 func (p *prepared) release() {
-	if !p.cached {
+	if !p.cached && !p.inUse {
 		_ = p.stmt.Close() // only repeats the last step's error
 		if p.noting != nil {
 			p.noting.release()

@@ -232,6 +232,14 @@ func (c *conn) admit(s *sqltext.Shape) error {
 // run runs a member's next statement, and appends its columns and rows to c.out. The statement is returned if it
 // compiled. mayContinue says that the transaction goes on if the statement fails, unless c.ended.
 func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e programs.Effect, err error) {
+	if c.world.env.Caps.Confined() {
+		return c.runConfined(sql, args, mayContinue)
+	}
+	return c.runDirectly(sql, args, mayContinue)
+}
+
+// runDirectly is run on this connection, for a text that may see all that is in it.
+func (c *conn) runDirectly(sql, args []byte, mayContinue bool) (p *prepared, e programs.Effect, err error) {
 	c.world.statement++
 	c.world.refusal = nil
 	if p, err = c.prepare(sql, (*conn).admit); err == nil {
@@ -272,6 +280,7 @@ func (c *conn) forgetSchemaAfter(p *prepared) {
 	if p.Class == sqltext.ClassSchema || p.cures != nil || p.Explain && c.spoiled || p.Kind == sqltext.Savepoint && (c.schemaChanged || c.hasTemporary) {
 		c.members.clear()
 		clear(c.tables)
+		clear(c.panes)
 		c.quarantine = quarantineCache{}
 		if c.namesPrivate != nil && *c.namesPrivate {
 			c.namesPrivate = nil // which views reach a private table may have changed

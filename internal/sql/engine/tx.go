@@ -222,21 +222,30 @@ func (t *Tx) Describe(ctx context.Context, sql string, budget Budget) (d program
 	c := t.conn
 	err = c.guardWithin(ctx, budget, func() error {
 		c.world.refusal = nil
-		p, err := c.prepare([]byte(sql), func(c *conn, _ *sqltext.Shape) error { return c.permit(&sqltext.Shape{}) })
-		if err != nil {
+		if c.world.env.Caps.Confined() {
+			d, err = c.describeConfined(sql)
 			return err
 		}
-		d = programs.Description{Columns: slices.Clone(p.result), ReadOnly: p.Class == sqltext.ClassQuery, Explain: p.Explain}
-		for i := range p.params {
-			d.Params = append(d.Params, p.stmt.BindName(i+1))
-		}
-		p.release()
-		return nil
+		d, err = c.describe(sql, func(c *conn, _ *sqltext.Shape) error { return c.permit(&sqltext.Shape{}) })
+		return err
 	})
 	if c.dead {
 		_ = t.End(err)
 	}
 	return d, err
+}
+
+func (c *conn) describe(sql string, allow func(*conn, *sqltext.Shape) error) (d programs.Description, _ error) {
+	p, err := c.prepare([]byte(sql), allow)
+	if err != nil {
+		return d, err
+	}
+	defer p.release()
+	d = programs.Description{Columns: slices.Clone(p.result), ReadOnly: p.Class == sqltext.ClassQuery, Explain: p.Explain}
+	for i := range p.params {
+		d.Params = append(d.Params, p.stmt.BindName(i+1))
+	}
+	return d, nil
 }
 
 // Tables names, in lower case and in order, the tables that the statements so far have read. It is for live queries,

@@ -34,8 +34,10 @@ type watchdog struct {
 	// awaitsMemory is set while the run may be waiting for that.
 	awaitsMemory atomic.Bool
 
-	mu        sync.Mutex
-	memory    []byte
+	mu     sync.Mutex
+	memory []byte
+	// window is the memory of the one that the run is using, if any.
+	window    []byte
 	timer     *time.Timer
 	armed     bool // the timer outlives a short run, so that most runs never touch it
 	armedFor  time.Duration
@@ -83,6 +85,13 @@ func (w *watchdog) start(ctx context.Context, b Budget, claim *ration.Claim) {
 	case w.limit > 0:
 		w.arm(cmp.Or(b.Elapsed, watchTick)) // a sooner timer might wake another thread, for nothing
 	}
+}
+
+// alsoWatch puts a window's memory under the present run, or none if it is nil.
+func (w *watchdog) alsoWatch(window []byte) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.window = window
 }
 
 // arm makes sure of a tick within a time.
@@ -133,7 +142,9 @@ func (w *watchdog) tick() {
 		w.armed = false
 		return
 	case w.stop.Load():
-		freeze(w.memory)
+		if freeze(w.memory); w.window != nil {
+			freeze(w.window)
+		}
 	case w.caller.Err() != nil, w.limit > 0 && w.stopwatch.read() > w.limit:
 		w.stop.Store(true)
 	case w.limit == 0 && !w.inBackground && w.claim.Outstays(): // a live query would start again, and never reach its limit

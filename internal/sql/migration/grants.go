@@ -47,7 +47,7 @@ func grantsIn(sql string) (grants []Grant, _ error) {
 			return nil, err
 		}
 		if !can.IsOfTables() {
-			return nil, failure.New(failure.Invalid, "a migration can grant or revoke only insert:TABLE, update:TABLE and delete:TABLE, and not %s", can)
+			return nil, failure.New(failure.Invalid, "a migration can grant or revoke only select:TABLE, insert:TABLE, update:TABLE and delete:TABLE, and not %s", can)
 		}
 		if words[1] != "" {
 			grants = append(grants, Grant{Role: words[3], Gives: can})

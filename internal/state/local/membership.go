@@ -88,3 +88,14 @@ func (s keeper) Save(m *wire.Membership) error {
 	s.Device.Witness.PutDisk(batch)
 	return batch.Commit(true)
 }
+
+func (s keeper) Trust(d ids.Device) member.Trust {
+	switch r := s.Replica.State().Roster; {
+	case !r.HidesFrom(d):
+		return member.Reader
+	case r.IsConfined(d):
+		return member.Confined
+	default:
+		return member.Unknown
+	}
+}

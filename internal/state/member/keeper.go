@@ -25,6 +25,8 @@ type Keeper interface {
 	Advanced() *task.Signal
 	// Vouch gives the copy's history, and its checksum at a log index if that is known.
 	Vouch(index uint64) (history uint64, checksum *uint64)
+	// Trust says how much a device may be told of the copy.
+	Trust(d ids.Device) Trust
 	// Amend adds what the keeper has to record to a membership that may be about to be saved.
 	Amend(before, next *wire.Membership)
 	// Save records a membership durably.
@@ -48,3 +50,5 @@ func (k *recordsOnly) Save(m *wire.Membership) error {
 	batch.Set(MembershipKey(k.strand), wire.Marshal(m))
 	return batch.Commit(true)
 }
+
+func (*recordsOnly) Trust(ids.Device) Trust { return Reader }

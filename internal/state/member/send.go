@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/network/link"
@@ -61,6 +63,9 @@ func (s *Strand) Transmit(to ids.Device, e *wire.Envelope, m link.Message) {
 		s.hooks.Receive(to, e)
 		return
 	}
+	if !withhold(e, s.keeper.Trust(to)) {
+		return
+	}
 	e.Strand = s.ID[:]
 	s.Device.Counts.Sent(e)
 	m.Data, m.Flow, m.Letter = wire.Marshal(e), link.FlowOf(s.ID, m.Lane), e.MayBeLetter()
@@ -73,6 +78,10 @@ func (s *Strand) Encode(e *wire.Envelope) func(to ids.Device, m link.Message) {
 	e.Strand = s.ID[:]
 	data := wire.Marshal(e)
 	return func(to ids.Device, m link.Message) {
+		if s.keeper.Trust(to) != Reader {
+			s.Transmit(to, proto.CloneOf(e), m)
+			return
+		}
 		s.Device.Counts.Sent(e)
 		m.Data, m.Flow = data, link.FlowOf(s.ID, m.Lane)
 		s.Device.Network.Send(to, m)

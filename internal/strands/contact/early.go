@@ -16,11 +16,15 @@ func (c *Contact) Synced(from ids.Device, e *wire.Envelope) (leader ids.Device, 
 	if opened.GetVerdicts() == nil {
 		return leader, nil, nil
 	}
-	verdicts = &wire.Envelope{History: e.GetHistory(), Checksum: &opened.Checksum, Body: &wire.Envelope_Verdicts{Verdicts: opened.GetVerdicts()}}
+	var checksum *uint64
+	if opened.GetChecksum() != 0 { // it is withheld from a confined member
+		checksum = &opened.Checksum
+	}
+	verdicts = &wire.Envelope{History: e.GetHistory(), Checksum: checksum, Body: &wire.Envelope_Verdicts{Verdicts: opened.GetVerdicts()}}
 	if entries := opened.GetEntries(); len(entries) > 0 {
 		last := entries[len(entries)-1]
 		fed := &wire.Feed{Entries: entries, Applied: last.GetIndex(), LedTerm: last.GetTerm()}
-		feed = &wire.Envelope{History: e.GetHistory(), Checksum: &opened.Checksum, Body: &wire.Envelope_Feed{Feed: fed}}
+		feed = &wire.Envelope{History: e.GetHistory(), Checksum: checksum, Body: &wire.Envelope_Feed{Feed: fed}}
 	}
 	return leader, feed, verdicts
 }

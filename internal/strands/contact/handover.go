@@ -37,7 +37,7 @@ func (c *Contact) submitBy(ctx context.Context, op []byte, send func(op []byte) 
 		return send(op)
 	}
 	known := c.KnownRoster()
-	mustCheck := known != nil && known.Changelog.Keep != 0
+	mustCheck := known != nil && known.Changelog.Keep != 0 && !known.IsConfined(c.Device.Self) // which can take storage from nobody
 	for tries := 1; ; tries++ {
 		var checked roster.Handover
 		if mustCheck {

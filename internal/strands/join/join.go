@@ -143,6 +143,7 @@ func (j *Joiner) record(verdict Verdict) error {
 	return j.Remember(func(m *wire.Membership) {
 		if m.GetJoinedAt() == 0 {
 			m.JoinedAt, m.Member, m.JoinedElsewhere = verdict.Position, member, false
+			m.NoCopy = m.GetNoCopy() || roster.RedeemedConfined(verdict.Results)
 		}
 	})
 }

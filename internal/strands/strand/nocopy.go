@@ -23,6 +23,8 @@ type copyReport struct {
 	noCopy atomic.Pointer[bool]
 	// keptAt is the log index of the last report, if that committed and said that the copy stays, and otherwise 0.
 	keptAt atomic.Uint64
+	// confining says that the copy is being dropped for the loss of read.
+	confining atomic.Bool
 }
 
 // DropCopy records that the device is to keep no copy. The caller must then close the strand and open it again,
@@ -76,6 +78,8 @@ func (s *Strand) announceDrop(ctx context.Context) error {
 func (s *Strand) FetchCopy() error {
 	if s.local.Removed() {
 		return member.ErrRemoved
+	} else if s.IsConfined() {
+		return roster.ErrConfined
 	}
 	return s.local.Remember(func(m *wire.Membership) { m.NoCopy = false })
 }
@@ -135,9 +139,9 @@ func (s *steward) copyOp(noCopy bool) []byte {
 	return roster.KeepCopy(drops)
 }
 
-// WholeRoster asks a voter for the present roster.
-func (s *Strand) WholeRoster(ctx context.Context) (*roster.Roster, error) {
-	r, _, err := s.remote.AskOutline(ctx, true)
+// AskRoster asks a voter for the present roster, or for this device's outline of it.
+func (s *Strand) AskRoster(ctx context.Context, whole bool) (*roster.Roster, error) {
+	r, _, err := s.remote.AskOutline(ctx, whole)
 	if err != nil {
 		return nil, err
 	}

@@ -108,7 +108,7 @@ func (r *Router) summoned(from ids.Device, s *wire.Summons, sameHistory bool) {
 	}
 }
 
-// Serve answers a member's call. It may take a while.
+// Serve answers a member's call, beneath [Router.Screen]. It may take a while.
 func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, promise member.Promise) (*wire.Reply, error) {
 	ctx, done, err := r.Bind(ctx)
 	if err != nil {

@@ -46,6 +46,8 @@ type Device struct {
 	Moved func()
 	// Dismissed is called at each change in a strand that has removed this device as a host. It must not block.
 	Dismissed func()
+	// DroppedCopy is called when a strand has given up its copy by itself, and must be reopened. It must not block.
+	DroppedCopy func(*Strand)
 	// PoolChanged, unless nil, is called at each change in a strand that is a pool. It must not block.
 	PoolChanged func(ids.Strand, *pool.Table)
 	// Rename gives an open strand its former name, or one like it if that is taken, provided that save succeeds.
@@ -91,9 +93,13 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, dormant Dormant, readmit
 	l, err := local.Open(&d.Device, id, m, member.Hooks{
 		Changed: s.changed,
 		Receive: func(from ids.Device, e *wire.Envelope) { s.router.Receive(from, e) },
-		Heard:   func(from ids.Device, standing *wire.Standing) { s.router.heard(from, standing) },
-		LookUp:  func() { s.contact.LookUp() },
-		Advice:  func() string { return s.histories.arbiter.Advice() },
+		Heard: func(from ids.Device, standing *wire.Standing) {
+			if s.router.heard(from, standing); standing.GetConfined() {
+				s.heedConfinement(d.DroppedCopy)
+			}
+		},
+		LookUp: func() { s.contact.LookUp() },
+		Advice: func() string { return s.histories.arbiter.Advice() },
 	}, dormant.replica)
 	if err != nil {
 		return nil, err

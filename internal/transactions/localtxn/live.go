@@ -168,7 +168,11 @@ func (l liveRead) add(ctx context.Context, r *Reading, q *liveQuery, a *liveAnsw
 		return errReplyFull
 	}
 	a.Body, a.news = programs.AppendBytes(a.Body, part), a.news || part != nil
-	a.TookUs, a.UsedClock = append(a.TookUs, uint64(result.took.Microseconds())), a.UsedClock || result.usedClock
+	took := result.took
+	if r.Env.Caps.Confined() { // a finer time could tell of hidden rows
+		took = took.Round(10 * time.Millisecond)
+	}
+	a.TookUs, a.UsedClock = append(a.TookUs, uint64(took.Microseconds())), a.UsedClock || result.usedClock
 	return nil
 }
 

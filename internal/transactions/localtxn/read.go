@@ -19,6 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/transactions/txn"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // Reader shows the local replica at the levels [txn.Fresh] and [txn.Stale]. It is safe for concurrent use.
@@ -352,6 +353,8 @@ var errDiskLags error = failure.New(failure.CatchingUp, "this device's disk is f
 func (r *Reader) errNoCopy() error {
 	if r.Membership().GetEraseCopy() { // the call began while there was a copy, and the strand is about to be reopened
 		return member.ErrClosed
+	} else if r.Outline().IsConfined(r.Device.Self) {
+		return roster.ErrConfined
 	}
 	return failure.New(failure.Invalid, "this device keeps no copy of the strand, so it can make only fresh and remote reads; "+
 		"get one with `strandline copy %s fetch`", r.Membership().GetName())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/commit/sequencer"
@@ -86,7 +87,10 @@ func (s *Server) Step(ctx context.Context, from ids.Device, step *wire.Step, pro
 	var r *Reading
 	switch {
 	case !step.GetOpen():
-		err = s.CheckMember(from)
+		if err = s.CheckMember(from); err == nil && s.Replica.State().Roster.Confines {
+			_, held, _ := s.Replica.State().Roster.Authority(from) // a removal since leaves it nothing
+			s.shared.sessions.EndUnlessCovered(owner, held)
+		}
 	case step.GetHistory() != s.History():
 		err = replica.ErrCopying
 	default:
@@ -196,6 +200,9 @@ func (s *Server) Outline(ctx context.Context, from ids.Device, call *wire.Call, 
 		return nil, err
 	}
 	defer r.Release()
+	if theirs := s.Device.Network.Level(from); r.Snapshot.Roster.Confines && theirs < level.Ledger { // it couldn't parse the capabilities
+		return nil, r.Snapshot.Roster.Readable(theirs)
+	}
 	return s.inTurn(ctx, from, promise, func(context.Context) (*wire.Reply, error) {
 		body, err := r.Snapshot.Roster.Outline(from, call.GetOutline().GetWhole())
 		if known := call.GetOutline().GetKnown(); bytes.Equal(roster.OutlineDigest(body), known) {

@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/transactions/txn"
@@ -87,6 +88,12 @@ func (t *sessions) Serve(ctx context.Context, pool *engine.Pool, from caller, st
 
 // End closes a session, if it is still there.
 func (t *sessions) End(from caller, id uint64) { t.drop(named(from, id)) }
+
+// EndUnlessCovered closes a device's sessions that began with a right which it no longer holds. It then repeats
+// their statements in new ones, if it still may.
+func (t *sessions) EndUnlessCovered(from caller, held caps.Set) {
+	t.drop(func(s *session) bool { return s.caller == from && !held.Covers(s.reading.Env.Caps) })
+}
 
 // Renew starts a session's idle time again.
 func (t *sessions) Renew(from caller, id uint64) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/trust/roster/rosterpb"
@@ -40,7 +41,9 @@ type Context struct {
 	// Applied is a recent log index, from before the Op.
 	Applied uint64
 	// Seated reports whether a device may still be in the Raft group.
-	Seated  func(ids.Device) bool
+	Seated func(ids.Device) bool
+	// LevelOf goes by a device's last handshake.
+	LevelOf func(ids.Device) level.Level
 	History History
 	// CanGoOnWith reports whether the voters that stay have a majority that works, and that holds the log up to an index.
 	CanGoOnWith func(stays func(ids.Device) bool, index uint64) bool
@@ -105,6 +108,8 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 		return nil, err
 	} else if c.IsLeaving(c.Devices.Get(c.Actor)) {
 		return nil, failure.New(failure.Forbidden, "this device is being removed from the strand")
+	} else if c.holds.Confined() && !confinedMay(m) {
+		return nil, need(c.holds, caps.Admin, "this change")
 	}
 	switch op := m.Change.(type) {
 	case *rosterpb.Op_Invite:

@@ -42,6 +42,9 @@ func Genesis(s programs.System, f Founding) error {
 		db:      s,
 	}
 	c.Level, c.ReadLevel, c.Migrations.Key = f.Level, f.Level.SQLite(), f.MigrationKey
+	if f.DefaultCaps.IsMarked() {
+		c.beginConfining()
+	}
 	for _, address := range f.Relays {
 		if err := c.listRelay(address); err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/trust/invite"
@@ -30,6 +31,12 @@ func (c *change) invite(m *rosterpb.Invite) ([]byte, error) {
 		return issued(old) // a repeat, after a doubt
 	}
 	if err := cmp.Or(c.mayIssue(v), c.roomForInvitation(v.Kind), c.nameIsFree(v.Name), c.keyIsNew(v.ID)); err != nil {
+		return nil, err
+	}
+	if v.Caps.Has(caps.Storage) && c.admitsConfined(v) {
+		return nil, errConfinedStorage
+	}
+	if err := c.noteSelect(v.Caps); err != nil {
 		return nil, err
 	}
 	replaces := func(old Invitation) bool {
@@ -142,6 +149,8 @@ func (r *Roster) mayIssue(v Invitation) error {
 		err = need(holds, caps.Devices, "adding a device")
 	case v.Role != "" && v.Role != DefaultRole && v.Role != r.Members.Get(member).Role: // which may later gain more
 		return need(holds, caps.Admin, "inviting to a role that is neither one's own nor the default")
+	case v.Role == "" && holds.Confined() && holds.Has(caps.Invite): // as below, and even to read
+		return need(holds, caps.Admin, "inviting with no role, without read,")
 	case v.Role == "" && r.Members.Get(member).Role != "" && holds.Has(caps.Invite) && !caps.Of(caps.Read, caps.Storage, caps.Devices).Covers(v.Caps):
 		// The newcomer would keep what the issuer's role later loses.
 		return need(holds, caps.Admin, "inviting with no role, to do more than read,")
@@ -212,7 +221,7 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 	// A joiner that never heard of its admission resumes here, with whatever link it has now, and leaves that unused.
 	if member, _, stranger := c.Authority(c.Actor); stranger == nil {
 		name, err := c.formerName(m)
-		return member + name, err
+		return redemption(member, name, c.IsConfined(c.Actor)), err
 	}
 	v, open := c.open(invite.IDOf(m.Key))
 	if !open || v.Secret != invite.SecretOf(m.Key) {
@@ -264,10 +273,10 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 	}); err != nil {
 		return "", err
 	}
-	if err := cmp.Or(c.setNoCopy(c.JoinsWithoutCopy), c.close(v.ID, stateUsed)); err != nil {
+	if err := cmp.Or(c.setNoCopy(c.joinsWithoutCopy(v)), c.close(v.ID, stateUsed)); err != nil {
 		return "", err
 	}
-	return member, c.write(`UPDATE strand_invitations SET member = ?2, device = ?3 WHERE id = ?1`, v.ID, member, c.Actor.String())
+	return redemption(member, "", c.admitsConfined(v)), c.write(`UPDATE strand_invitations SET member = ?2, device = ?3 WHERE id = ?1`, v.ID, member, c.Actor.String())
 }
 
 var errExpired = failure.New(failure.InviteExpired, "the invitation has expired: ask for a new one")
@@ -286,6 +295,10 @@ func (c *change) mayRedeem(v Invitation) error {
 		return failure.New(failure.Overloaded, "the storage members' clocks disagree on whether the invitation has expired; try again later")
 	case returning && v.position <= known.Since:
 		return failure.New(failure.Removed, "this device was removed from the strand after the invitation was made: ask for a new one")
+	case c.admitsConfined(v) && v.Caps.Has(caps.Storage): // it has lost read since
+		return errConfinedStorage
+	case c.Confines && c.LevelOf(c.Actor) != level.None && c.LevelOf(c.Actor) < level.Ledger:
+		return c.Readable(c.LevelOf(c.Actor))
 	case c.mayIssue(v) != nil:
 		return failure.New(failure.InviteInvalid, "whoever made the invitation may no longer grant what it gives: ask for a new one")
 	}

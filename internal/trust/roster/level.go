@@ -10,7 +10,7 @@ import (
 // Raise records the strand's next level. Only its leader does that, and no Op can.
 func (r *Roster) Raise(s programs.System, to level.Level) (Outcome, error) {
 	next := r.clone()
-	next.Level, next.ReadLevel = to, to.SQLite()
+	next.Level, next.ReadLevel = to, max(r.ReadLevel, to.SQLite())
 	return Outcome{Roster: next}, next.saveSettings(s)
 }
 
@@ -32,8 +32,12 @@ func IsTakeSeat(op []byte) bool {
 
 // MayGetPages is [Roster.Readable] for another device. One that is sent nothing keeps a copy that it can still read.
 // Storage gets the pages whatever its level, since the strand needs its vote. It applies them, and shows them to nobody.
+// But one that knows nothing of confined members gets none, and a confined member never does.
 func (r *Roster) MayGetPages(d ids.Device, levelOf func(ids.Device) level.Level) error {
-	if r == nil || r.ReadLevel == level.None || r.Devices.Get(d).Storage {
+	if r.IsConfined(d) {
+		return ErrConfined
+	}
+	if r == nil || r.ReadLevel == level.None || r.Devices.Get(d).Storage && (!r.Confines || levelOf(d) >= level.Ledger) {
 		return nil
 	}
 	return r.Readable(levelOf(d))

@@ -80,9 +80,9 @@ func (c *change) hostName(member string) string {
 	return name
 }
 
-// readable adds read, since every device holds the whole database anyway.
+// readable adds read to any set but a confined one, since its devices hold the whole database anyway.
 func readable(c caps.Set) caps.Set {
-	if c.Has(caps.Read) {
+	if c.Has(caps.Read) || c.Confined() {
 		return c
 	}
 	return c.With(caps.Read)
@@ -138,9 +138,9 @@ func (c *change) admitDevice(d Device) error {
 	return c.write(`REPLACE INTO strand_private_devices VALUES (?, ?, ?, ?, ?, ?)`, d.ID.String(), d.Seat, d.Consent, c.Position, c.eras[0], c.Applied)
 }
 
-func (r *Roster) findActive(who string) (Target, error) {
-	t, err := r.Find(who)
-	if err == nil && r.gone(t) {
+func (c *change) findActive(who string) (Target, error) {
+	t, err := c.Find(who)
+	if err == nil && c.gone(t) {
 		return t, failure.New(failure.NotFound, "%s was removed from the strand", who)
 	}
 	return t, err
@@ -190,6 +190,14 @@ func (c *change) grant(m *rosterpb.Grant) error {
 func (c *change) grantMember(member, role string, can caps.Set) error {
 	if can.IsZero() {
 		return nil
+	}
+	if err := c.noteSelect(can); err != nil {
+		return err
+	}
+	if can.Confined() && !c.Members.Get(member).Caps.Confined() {
+		if err := c.mayConfine(member, c.Seated); err != nil {
+			return err
+		}
 	}
 	m := c.Members.Get(member)
 	if wasAdmin := m.Caps.Has(caps.Admin); wasAdmin && !can.Has(caps.Admin) {

@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -135,9 +137,10 @@ type Permit struct {
 	// Unheld names the tables on which it revokes from a role that has no right to them. One that doesn't exist is misspelt.
 	Unheld []string
 
-	place  migration.Place
-	digest uint64
-	roles  map[string]caps.Set
+	place   migration.Place
+	digest  uint64
+	roles   map[string]caps.Set
+	byAdmin bool
 }
 
 // PermitMigration checks all of a migration but its SQL and its turn, so that nothing can refuse it once that has committed.
@@ -176,7 +179,30 @@ func (r *Roster) permit(m migration.Migration, holds caps.Set) (p Permit, err er
 		p.Unheld = append(p.Unheld, slices.DeleteFunc(g.Takes.Tables(), func(table string) bool { return slices.Contains(held, table) })...)
 		p.roles[foldRole(g.Role)] = readable(can.ChangeTables(g.Gives, g.Takes))
 	}
+	p.byAdmin = holds.Has(caps.Admin)
 	return p, checkRoles(p.roles)
+}
+
+// CheckSelects follows the making of a permit, with the Seated and LevelOf of its place in the order.
+// A signature is not enough to confine a role that could read.
+func (r *Roster) CheckSelects(p Permit, ctx Context) (err error) {
+	before := r.Roles()
+	for _, name := range slices.Sorted(maps.Keys(p.roles)) {
+		can := p.roles[name]
+		if can.IsMarked() {
+			err = cmp.Or(err, r.mayNameSelect(ctx))
+		}
+		if was, existed := before[name]; !existed || !can.Confined() || was.Confined() {
+			continue
+		}
+		if !p.byAdmin {
+			return failure.New(failure.Forbidden, "it would take read from the role %s, which needs the admin capability: an admin must migrate the strand first", name)
+		}
+		for _, member := range r.holdersOf(name) {
+			err = cmp.Or(err, r.mayConfine(member, ctx.Seated))
+		}
+	}
+	return err
 }
 
 // PermitSkipped is PermitMigration for one of [Migrations.Skipped], in a strand with the given user_version. A signature is not
@@ -210,6 +236,9 @@ func (r *Roster) NoteMigration(s programs.System, p Permit, position uint64) (o 
 	c.Migrations.Digest = p.digest
 	if c.Migrations.Skipped.After = p.place.Version; p.place.Version >= c.Migrations.Skipped.Through {
 		c.Migrations.Skipped.Through = 0
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Values(p.roles)), caps.Set.IsMarked) {
+		c.beginConfining() // as [Roster.CheckSelects] has allowed
 	}
 	if err := c.replaceRoles(p.roles); err != nil {
 		return o, err

@@ -29,9 +29,9 @@ func KeepCopy(drops int64) []byte {
 	return encode(&rosterpb.Op{Change: &rosterpb.Op_KeepCopy{KeepCopy: drops}})
 }
 
-// keepCopy ignores a report that a later drop has overtaken.
+// keepCopy ignores a report that a later drop has overtaken, and a confined member's.
 func (c *change) keepCopy(drops int64) error {
-	if drops < c.Devices.Get(c.Actor).Drops {
+	if drops < c.Devices.Get(c.Actor).Drops || c.holds.Confined() {
 		return nil
 	}
 	return c.setNoCopy(false)

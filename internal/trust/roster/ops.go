@@ -75,7 +75,7 @@ func Redeemed(result []byte) (member, formerName string, err error) {
 	if !utf8.Valid(result[:memberIDLength]) || !utf8.Valid(result[memberIDLength:]) {
 		return "", "", errors.New("decode redemption: it is not text")
 	}
-	return string(result[:memberIDLength]), string(result[memberIDLength:]), nil
+	return string(result[:memberIDLength]), strings.TrimSuffix(string(result[memberIDLength:]), confinedSuffix), nil
 }
 
 // IsRedeem reports whether op is a [Redeem] that is signed by the key that it names.

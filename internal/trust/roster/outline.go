@@ -26,6 +26,7 @@ type outline struct {
 	Restores    Restores            `json:",omitempty"`
 	KeyLifetime time.Duration       `json:",omitempty"`
 	Forgettings Forgettings         `json:",omitempty"`
+	Confines    bool                `json:",omitempty"`
 	ForgetsKeys bool                `json:",omitempty"`
 	Roles       map[string]caps.Set `json:",omitempty"`
 	Migrations  Migrations          `json:",omitzero"`
@@ -63,6 +64,8 @@ func (r *Roster) outline(reader ids.Device, whole bool, candidates iter.Seq[Devi
 	if whole {
 		o.DefaultStorage, o.HasStoodIn = r.defaultStorage, r.hasStoodIn
 	}
+	o.Confines = r.Confines
+	confined := r.IsConfined(reader)
 	var listed []string
 	own := r.Devices.Get(reader).Member
 	for d := range candidates {
@@ -70,19 +73,23 @@ func (r *Roster) outline(reader ids.Device, whole bool, candidates iter.Seq[Devi
 			if d.Consent, d.Endorsement = nil, nil; d.ID != reader {
 				d.Alias = ""
 			}
+			if confined {
+				d.AddedBy = ""
+			}
 			o.Devices, listed = append(o.Devices, d), append(listed, d.Member)
 		}
 	}
 	if slices.Sort(listed); whole {
 		o.Members, listed = slices.Collect(r.Members.All()), nil
 	}
-	for _, id := range slices.Compact(listed) {
+	listed = slices.Compact(listed)
+	for _, id := range listed {
 		if m, found := r.Members.Find(id); found {
 			o.Members = append(o.Members, m)
 		}
 	}
 	for _, invitation := range r.Invitations {
-		if whole || invitation.Kind == Recovery {
+		if whole || invitation.Kind == Recovery && (!confined || slices.Contains(listed, invitation.Member)) {
 			o.Invitations = append(o.Invitations, invitation)
 		}
 	}
@@ -114,7 +121,7 @@ func FromOutline(encoded []byte) (*Roster, error) {
 		eras: []int64{1, 0}[:min(len(o.DiscoveryKeys), 2)], // every device is taken to have joined under the older key
 	}
 	r.Restores, r.keyLifetime = o.Restores, o.KeyLifetime
-	r.Forgettings, r.ForgetsKeys = o.Forgettings, o.ForgetsKeys
+	r.Forgettings, r.ForgetsKeys, r.Confines = o.Forgettings, o.ForgetsKeys, o.Confines
 	r.otherRoles, r.Migrations, r.Changelog = o.Roles, o.Migrations, o.Changelog
 	r.defaultStorage, r.hasStoodIn = o.DefaultStorage, o.HasStoodIn
 	for _, m := range o.Members {

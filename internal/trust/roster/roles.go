@@ -202,7 +202,7 @@ func (c *change) replaceRoles(roles map[string]caps.Set) error {
 		if roles[name] == before[name] {
 			continue
 		}
-		err := c.listRoles()
+		err := cmp.Or(c.noteSelect(roles[name]), c.listRoles())
 		for _, member := range c.holdersOf(name) {
 			err = cmp.Or(err, c.grantMember(member, name, roles[name]))
 		}

@@ -25,8 +25,10 @@ type Roster struct {
 	Name        string
 	DefaultCaps caps.Set
 	Relays      []string
-	// Level is the strand's. ReadLevel, which is no higher, is the last at which SQLite changed: see [Roster.Readable].
+	// Level is the strand's. ReadLevel, which is no higher, is the lowest that can read its pages: see [Roster.Readable].
 	Level, ReadLevel level.Level
+	// Confines says that a select capability has been granted, so that some member may be confined. It stays set.
+	Confines bool
 	// Members and Devices include those that were removed.
 	Members Members
 	Devices Devices

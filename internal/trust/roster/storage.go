@@ -35,7 +35,7 @@ func (c *change) takeSeat(seat uint64, endorsement []byte) error {
 }
 
 func (c *change) grantStorage(d Device) error {
-	if d.NoCopy {
+	if d.NoCopy && !c.IsConfined(d.ID) {
 		return failure.New(failure.Invalid, "device %s keeps no copy of the strand, so it can't store it: have it fetch a copy first", d.ID.Short())
 	}
 	c.storageGrantedAt = c.Applied
@@ -140,6 +140,9 @@ func (c *change) chooseStorage(d ids.Device) error {
 
 // addStorage gives a device storage. It takes a seat by itself, once it has a copy.
 func (c *change) addStorage(d ids.Device) error {
+	if c.IsConfined(d) {
+		return errConfinedStorage
+	}
 	return c.write(`UPDATE strand_devices SET storage = 1 WHERE id = ?`, d.String())
 }
 

@@ -149,7 +149,7 @@ func (r *Roster) addSettings(w *row) {
 	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
 	r.loadRoles(&s, w)
 	r.Migrations.load(&s)
-	r.listsPush = s.ListsPush
+	r.listsPush, r.Confines = s.ListsPush, s.Confines
 	r.Changelog = Changelog{time.Duration(s.KeepChangelogNs), s.ChangelogFrom, s.ChangelogBeganMs, s.ChangelogErasedMs}
 	r.joinedAt = s.JoinedAt
 	for _, k := range s.DiscoveryKeys {
@@ -211,7 +211,7 @@ func (r *Roster) saveSettings(s programs.System) error {
 	m.Forgettings, m.ForgetsKeys = r.Forgettings.encode(), r.ForgetsKeys
 	r.saveRoles(m)
 	r.Migrations.save(m)
-	m.ListsPush = r.listsPush
+	m.ListsPush, m.Confines = r.listsPush, r.Confines
 	m.KeepChangelogNs, m.ChangelogFrom = int64(r.Changelog.Keep), r.Changelog.From
 	m.ChangelogBeganMs, m.ChangelogErasedMs, m.JoinedAt = r.Changelog.BeganMs, r.Changelog.ErasedMs, r.joinedAt
 	for i := range r.DiscoveryKeys {
