@@ -186,6 +186,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Tallyfield's size: what was measured, and what breaks](scale.md)
 - [The slowest payments at full size](full-size-tail.md)
 - [Tallyfield on 24 cores of hosts](whole-network.md)
+- [Slices of the whole network, and their baseline](slices.md)
 - [Where the time goes at full size](where-the-time-goes-at-full-size.md)
 - [Busy is not away](busy-voters.md)
 - [Relays admit whole visits](admission.md)
