@@ -14,6 +14,10 @@ import (
 // A frame leaves once it has frameBytes, so that one lost packet holds up few strands. A larger message goes by itself.
 const frameBytes = 4 << 10
 
+// waitingFrames is how many bytes may wait in a lane before that counts as a queue. On a busy node, the last turn's frames are
+// often still waiting for the network's writer.
+const waitingFrames = 4 * frameBytes
+
 // Frames gathers what a node's voters send to each peer during a turn, and sends it as one frame in each lane.
 //
 // The restart rule sees no difference. The receiver checks each part against the frame's stamp, which is of the disk
@@ -27,12 +31,14 @@ type Frames struct {
 	mu sync.Mutex
 	// open has a frame for each peer and lane that this turn has used. Those beyond its length keep their buffers.
 	open []frame
+	// alone has the peers whose Steady lane may still hold a message that went by itself.
+	alone map[ids.Device]bool
 }
 
 type frame struct {
 	to   ids.Device
 	lane link.Lane
-	// backlogged says that messages of an earlier turn, or a large one, wait in the lane. The frame then stays empty.
+	// backlogged says that a queue has built up in the lane, or that a frame could overtake a message there. The frame then stays empty.
 	backlogged bool
 	// disk is the one under which all the parts were posted.
 	disk uint64
@@ -44,7 +50,7 @@ type frame struct {
 
 // NewFrames returns a node's Frames.
 func NewFrames(network link.Network, w *witness.Witness) *Frames {
-	f := &Frames{network: network, witness: w}
+	f := &Frames{network: network, witness: w, alone: map[ids.Device]bool{}}
 	f.flusher = network.Loop().NewFlush(f.flush)
 	return f
 }
@@ -83,7 +89,7 @@ func (f *Frames) sentAlone(to ids.Device, lane link.Lane) {
 	defer f.mu.Unlock()
 	open := f.frameFor(to, lane)
 	f.send(open)
-	open.backlogged = true
+	open.backlogged, f.alone[to] = true, true
 }
 
 func (f *Frames) frameFor(to ids.Device, lane link.Lane) *frame {
@@ -92,7 +98,11 @@ func (f *Frames) frameFor(to ids.Device, lane link.Lane) *frame {
 			return &f.open[i]
 		}
 	}
-	next := frame{to: to, lane: lane, backlogged: f.network.Unsent(to, lane) > 0}
+	unsent := f.network.Unsent(to, lane)
+	if unsent == 0 && lane == link.Steady {
+		delete(f.alone, to)
+	}
+	next := frame{to: to, lane: lane, backlogged: unsent > waitingFrames || lane == link.Steady && f.alone[to]}
 	if n := len(f.open); n < cap(f.open) {
 		next.parts = f.open[:n+1][n].parts
 	}
