@@ -123,9 +123,7 @@ func (c *circuit) isInDoubt(now time.Time) bool {
 func (c *circuit) rivals(now time.Time) []*relayconn.Conn {
 	relays, _ := c.peer.candidates()
 	relays = slices.DeleteFunc(relays, func(other *relayconn.Conn) bool {
-		if c.route.forwarder != nil {
-			other.Retry(now, false) // nothing else may ever find that it is back
-		}
+		other.Retry(now, false) // nothing else may ever find that it is back
 		return other == c.route.relay || other.Down() || other.Outdone(now)
 	})
 	cost := func(other *relayconn.Conn) int {

@@ -34,9 +34,9 @@ type leg struct {
 	samples int
 	// ailingSince is zero for a sound leg.
 	ailingSince time.Time
-	// scar is the most that an ailment has added to the wait, faded as of scarredAt.
-	scar      time.Duration
-	scarredAt time.Time
+	// scar is the most that an ailment has added to the wait, and lossScar the same for one with no queue. They are faded as of scarredAt.
+	scar, lossScar time.Duration
+	scarredAt      time.Time
 	// reviewAt is when the leg will next be looked at, and reviewer the index of the session that will.
 	reviewAt time.Time
 	reviewer uint32
@@ -69,13 +69,21 @@ func (c *Conn) Ails(now time.Time) bool {
 
 // Outdone reports whether the leg ails, and a sound one has since proved clearly better. A rival counts as no better
 // than it lately was: a relay that was left for being full is quick because it was left, and the same crowd would fill it again.
+// But no crowd makes a leg lose packets while it has no queue, so such a leg is held only by a rival's losses of that kind.
 func (c *Conn) Outdone(now time.Time) bool {
 	if !c.Ails(now) {
 		return false
 	}
 	for _, rival := range c.set.conns {
 		comparable := !rival.down && rival.ailingSince.IsZero() && rival.timedAt[0].After(c.ailingSince)
-		if comparable && link.ClearlyLonger(c.meter.Wait(), max(rival.meter.Wait(), min(rival.usual, rival.meter.Wait())+rival.scarAt(now))) {
+		if !comparable {
+			continue
+		}
+		scar := rival.scar
+		if !c.hasQueue() {
+			scar = rival.lossScar
+		}
+		if link.ClearlyLonger(c.meter.Wait(), max(rival.meter.Wait(), min(rival.usual, rival.meter.Wait())+rival.faded(now, scar))) {
 			return true
 		}
 	}
@@ -90,11 +98,18 @@ func (c *Conn) HasFaredAsWell(now time.Time, other *Conn) bool {
 }
 
 func (l *leg) hurt(now time.Time, by time.Duration) {
-	l.scar, l.scarredAt = max(l.scarAt(now), by), now.Round(0)
+	l.scar, l.lossScar, l.scarredAt = max(l.scarAt(now), by), l.faded(now, l.lossScar), now.Round(0)
+	if !l.hasQueue() {
+		l.lossScar = max(l.lossScar, by)
+	}
 }
 
-func (l *leg) scarAt(now time.Time) time.Duration {
-	return timing.Fade(l.scar, now.Sub(l.scarredAt), timing.LossMemory)
+func (l *leg) hasQueue() bool { return link.ClearlyLonger(l.meter.Delay+2*l.meter.Variation, l.usual) }
+
+func (l *leg) scarAt(now time.Time) time.Duration { return l.faded(now, l.scar) }
+
+func (l *leg) faded(now time.Time, scar time.Duration) time.Duration {
+	return timing.Fade(scar, now.Sub(l.scarredAt), timing.LossMemory)
 }
 
 // CompareWith measures an ailing leg and a rival at the same moment, so that whatever delays the device delays both.
@@ -122,6 +137,11 @@ func (c *Conn) BookReview(now, at time.Time, session uint32) bool {
 // noteTrip takes the time that the relay took to answer a ping.
 func (c *Conn) noteTrip(now time.Time, trip time.Duration) {
 	l := &c.leg
+	// An unused leg is seldom timed, and would be long in showing that it has healed. It starts afresh once it is needed as a rival.
+	needed := func(other *Conn) bool { return other != c && other.ailingSince.After(l.timedAt[fairSample-1]) }
+	if !l.ailingSince.IsZero() && slices.ContainsFunc(c.set.tended, needed) {
+		l.meter.At, l.meter.Variation = time.Time{}, 0
+	}
 	l.meter.Time(now.Round(0), trip) // the wall clock, by which an estimate ages in a sleep too
 	copy(l.timedAt[:], l.timedAt[1:])
 	l.timedAt[fairSample-1] = now
