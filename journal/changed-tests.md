@@ -661,7 +661,14 @@ That reader also judged the forms that earlier second readers had written in pla
 | The known issue `core/trusted-disk-waits-after-relay-move` passes, and is deleted. `TestATrustedDiskVotesThoughItWasOffWhileTheRelayChanged` tells its story, and demands the commit | Not yet read |
 | `TestAStoringPhoneVouchesForItsDiskOnlyIfItsAppSaysSo` closed the phone cleanly, which now seals. Its two stories close it while the relay is down, and demand what they did. A third demands that a sealed phone votes | Not yet read |
 | `vouch.txtar` kills the node that must then wait, where it stopped it cleanly. It also demands that a clean stop needs no word | Not yet read |
-| `TestAHostForgetsTheSleepersThatItHasNoRoomFor` demanded that the sleeper used longest ago be the one forgotten. Sleepers are now folded, and any of them may make room, so it demands that two of three are kept, and that all three then reach the host, where it asked that of one | Not yet read |
 | `TestDropCutsRequestsThatAreWaiting` and `TestPagesGoUncompressedOnlyWhenWorkersAreScarce` occupied the donor's own workers, which are gone. They now occupy the one core of a stand-in for the budget, with the same timing and demands | Not yet read |
 | `TestAWokenPhonePaysInAFewPacketsAndAsQuicklyWithAFollowerDead` allowed 6 packets, and failed one run in nine: where the keys put three voters at three relays and the phone asks all, a letter and a reply for each and for the payment are 8. It now allows those 8 | Not yet read |
 | The courier's transcript `no_quorum.txt` had a search at a crowded relay end with `no_quorum` after 4.6 s. That case is now two: a write that was kept from asking gets `overloaded` after 4 s, and one that was let through gets `no_quorum` | Not yet read |
+
+### The transport
+
+| Change | Verdict |
+|---|---|
+| `TestAHostForgetsTheSleepersThatItHasNoRoomFor` demanded that the sleeper used longest ago be the one forgotten. Sleepers are now folded, and any of them may make room, so it demands that two of three are kept, and that all three then reach the host, where it asked that of one | Not yet read |
+| The lane in `TestEachStrandsMessagesArriveOnceAndInOrder` reports its unsent bytes, where it counted messages. The test demands the same | Not yet read |
+| `gray` has two more cases, `leader:uplink` and `relay:large-loss`. The others draw the same faults from each seed, but for a bare `leader`, `follower` or `relay` | Not yet read |

@@ -49,6 +49,9 @@ The loop counts a waiting step as a running one, so a core stood idle.
 
 The first mailbox took any message, and so let 100 MB past the queues' limits until the writer ran. It now takes none for a lane that holds 512 kB.
 
+`Frames` also stopped framing for a peer whenever anything was unsent, and on a busy host the last turn's frame often is. It now allows 16 kB, unless one of the messages went by itself and could be overtaken.
+Of the voters' messages, 1.1% went unframed for that reason when calm and 4.4% at twice the load. Under 0.8% do now, in one run each.
+
 ## The searches were for the metrics
 
 We had guessed that leaders were calling their sleeping laptops. The probes gave it away: they came in every other ten seconds, and went between hosts too. **Each reading of `/metrics` asked up to 512 fellow voters how they were,**
@@ -108,9 +111,21 @@ So a leader loses the excuse if its entries have halved, it takes over 250 ms to
 In the first, the lead moved in time, and the devices then refused their own payments as `overloaded` for three seconds more. Their windows had shrunk, and the load had never been steady for long enough to reopen them. That is not mended.
 An uplink that failed in spells gave 97%, in one run.
 
-**We could not reproduce the other report,** that a relay which loses two thirds of its large packets leaves 75% answered. In 15 runs of `gray`, with "large" from 200 to 1,000 bytes, every payment from 3 s on was answered within a second.
-So it was in simulation, but for 5 of 37,000, with loss in one direction or both, and phones that pay every 50 ms to 8 s. Nothing was changed. One lead is untried: a relay that has lately ailed counts as no better for a minute,
-so a second fault on the same network may find no relay to go to.
+The other report was of a relay that loses two thirds of its large packets, which left 75% answered. **That didn't show either.** In 15 runs of `gray`, with "large" from 200 to 1,000 bytes, every payment from 3 s on was answered within a second.
+We had guessed that small packets hide the loss. They only dilute it, to a fifth, which is plenty to go by. So routes are still judged by all their packets.
+
+It shows, in simulation, if the *other* relay has had a fault shortly before. With that 300 ms slower for ten seconds, and then well for ten, sessions stayed on the lossy relay for as long as the test ran. We don't know that the report came about so.
+There were three causes. These are the shares of requests that took over a second, from 8 to 30 s, in six runs each:
+
+| | Late |
+|---|--:|
+| As it was | 5.4% |
+| **With all three changes** | **0.02%** |
+| But a phone that had found the rival down never asks it again, as before | 3.8% |
+| But the rival's [scar](full-relays.md#more-packets-afterwards) from a queue counts against a leg that only loses packets | 1.4% |
+| But the rival's old round trips must fade before it is sound | 0.9% |
+
+A rival whose own fault was loss is still held back by that for a minute. Otherwise a phone whose own link loses packets would go round all the relays.
 
 ## Go's monitor thread
 

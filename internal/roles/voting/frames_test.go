@@ -3,6 +3,7 @@ package voting
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -34,7 +35,7 @@ func (l *unfairLane) Loop() *loop.Loop { return l.turns }
 func (l *unfairLane) Unsent(ids.Device, link.Lane) int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.frames) + len(l.alone)
+	return len(slices.Concat(slices.Concat(l.frames, l.alone)...))
 }
 
 func (l *unfairLane) Send(_ ids.Device, m link.Message) {
@@ -69,22 +70,41 @@ func (l *unfairLane) deliver(t *testing.T, each func(*wire.Envelope)) (most int)
 	return most
 }
 
+func startFrames(t *testing.T) (*Frames, *unfairLane, *witness.Witness) {
+	disk, err := store.Open("/data", store.Options{FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = disk.Close() })
+	w, err := witness.Open(witness.Options{Disk: disk, Now: time.Now, Logger: slog.New(slog.DiscardHandler), Changed: func() {}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { w.Close(nil) })
+	lane := &unfairLane{turns: loop.New()}
+	t.Cleanup(lane.turns.Close)
+	return NewFrames(lane, w), lane, w
+}
+
+func TestFramesGoOnUntilAQueueOfThemHasBuiltUp(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		frames, _, w := startFrames(t)
+		const size = 1000
+		turns := 0
+		for ; turns < 100 && frames.add(poster{disk: w.Disk()}, consensus.Message{Lane: link.Steady, Peer: &wire.Peer{Raft: make([]byte, size)}}); turns++ {
+			synctest.Wait()
+		}
+		if most := waitingFrames/size + 1; turns < most-2 || turns > most {
+			t.Errorf("with nothing leaving, %d turns had frames", turns)
+		}
+	})
+}
+
 // Strands post side by side, so anything may happen between a frame's refusal of a message and its sending.
 func TestEachStrandsMessagesArriveOnceAndInOrder(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		disk, err := store.Open("/data", store.Options{FS: vfs.NewMem()})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer disk.Close()
-		w, err := witness.Open(witness.Options{Disk: disk, Now: time.Now, Logger: slog.New(slog.DiscardHandler), Changed: func() {}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer w.Close(nil)
-		lane := &unfairLane{turns: loop.New()}
-		defer lane.turns.Close()
-		frames, random := NewFrames(lane, w), rand.New(rand.NewPCG(1, 2))
+		frames, lane, w := startFrames(t)
+		random := rand.New(rand.NewPCG(1, 2))
 
 		const strands = 4
 		var posted, arrived [strands]uint64
