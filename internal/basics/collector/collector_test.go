@@ -1,6 +1,8 @@
 package collector
 
 import (
+	"os"
+	"os/exec"
 	"runtime"
 	"testing"
 	"time"
@@ -80,4 +82,37 @@ func TestGarbageLeavesHalfOfTheMemory(t *testing.T) {
 			t.Errorf("with %d bytes alive, %d may gather, and not %d", live, got, want)
 		}
 	}
+}
+
+type link struct {
+	next *link
+	_    [6]*link
+}
+
+func TestAHostStartsItsOwnCollections(t *testing.T) {
+	const inChild = "STRANDLINE_TEST_COLLECTOR" // tuning lasts for the process
+	if os.Getenv(inChild) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), inChild+"=1", "GOGC=", "GOMEMLIMIT=8GiB")
+		if out, err := child.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
+	}
+	TuneForNode()
+	var held *link
+	for range 2 * largeScan / 64 {
+		held = &link{next: held}
+	}
+	runtime.GC()
+	var stats runtime.MemStats
+	for deadline := time.Now().Add(20 * time.Second); stats.NumForcedGC < 2; runtime.ReadMemStats(&stats) {
+		for range 64 {
+			sink = make([]byte, 4<<10)
+		}
+		if time.Sleep(5 * time.Millisecond); time.Now().After(deadline) {
+			t.Fatalf("the runtime has started all %d collections", stats.NumGC)
+		}
+	}
+	runtime.KeepAlive(held)
 }
