@@ -32,3 +32,10 @@ A payment writes about a third more, which fits [the pulse's sync](synced-pulse.
 A payment from far behind takes some 180 ms longer only through `mobile`, whose `UpdateRemotely` [now runs each write before it returns](bugs/fresh-update-is-told-a-failed-write-worked.md). Go and HTTP still take 230 ms.
 In `cold behind` on a busy machine, its median was 413 and 418 ms, and 237 and 229 ms with that one option taken out.
 None of these has a strand with one voter, which now [waits for a relay](receipts.md).
+
+## Not won back
+
+After [a host's memory was cut](host-memory.md), the same `density` ran in turns on four cores of a busy machine. b93fcbfe took 1.93, 1.51 and 1.91 ms a payment, and a4d0d0d1 took 1.99, 1.94 and 1.88. The 1.51 had syncs of up to 236 ms, and so larger batches. **So nothing was gained.**
+
+With 300 strands and 1,500 payments a second, a payment took 1.03 ms. By `perf`, the leader's SQL was 15% of the hosts' time, its own rows 7%, cutting a batch 13%, applying 9%, and the log 9%, of which [the pulse](synced-pulse.md#can-the-second-sync-be-made-cheaper) was 3.4.
+Timing the standard job for the voters' comparison took 2%. It could run less often, but `gray` rests on it, and was not run.

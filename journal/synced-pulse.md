@@ -54,7 +54,7 @@ The cost is those strands' stale reads, on a disk that failed in mid-write and s
 
 ## Can the second sync be made cheaper?
 
-It is probably most of [what `density` lost](cost-of-fixes.md), and was 2.7% of a host's time in a small `payday`. It stays.
+It is part of [what `density` lost](cost-of-fixes.md): 3.4% of the hosts' time there at 1,500 payments a second, without the wakings that it causes. It stays.
 
 - **Overlapping it with the first** is the second row of the options: the pulse may land first, and a power cut then looks like damage.
 - **Letting the next write's sync carry it** saves nothing, since they are two files. In one file, it is the fourth row.

@@ -182,6 +182,7 @@ func TestBusyStrandsShareOneBoundOnChangedPages(t *testing.T) {
 	}
 	w.Close()
 	h.pool.Close()
+	check(pages.Decompress(nil, pages.Compress(nil, []byte{0}), 1)) // the shared codec's channels must be made outside any bubble
 	bubble.Test(t, func(t *testing.T) {
 		h.pool = engine.NewPool("") // whose timers belong to the bubble
 		t.Cleanup(h.pool.Close)
