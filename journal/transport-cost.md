@@ -47,6 +47,10 @@ The loop counts a waiting step as a running one, so a core stood idle.
 | Shorter batches | Not built. More system calls, and steps would still wait |
 | **A mailbox, and published counts** | Chosen. A sender takes a lock that is held for an append. Only the first message kicks the writer, which spares the loop's lock too |
 
+Beside 10 MB a second of other traffic, a send took 10 to 12 µs with the lock, and 92 to 102 at the p99. With the mailbox it takes 2.7 to 2.8, and 8 to 10. That is three runs each, in turn, over loopback.
+What it gains a whole host was not measured by itself. With this and other changes, the writer was still the busiest task of a slice, at 30% of the loop's time and 48% in an overload.
+Steps still take the lock for a device that is new to the host, for a lane that is backed up, and to ask whether a silent subscriber has gone.
+
 The first mailbox took any message, and so let 100 MB past the queues' limits until the writer ran. It now takes none for a lane that holds 512 kB.
 
 `Frames` also stopped framing for a peer whenever anything was unsent, and on a busy host the last turn's frame often is. It now allows 16 kB, unless one of the messages went by itself and could be overtaken.
@@ -74,7 +78,7 @@ A device that writes letters says goodbye, and is forgotten. That leaves apps th
 | Option | Verdict |
 |---|---|
 | Forget them after 20 s | Not chosen. Such a device would pay a reset and a handshake, and a feed goes by its subscriber's level, which would be forgotten too |
-| **Fold the session into its keys and numbers** | Chosen. It is one object of about 400 bytes with no pointer, and the peer notices nothing |
+| **Fold the session into its keys and numbers** | Chosen. It is one object with no pointer, and 498 bytes with its places in two maps, and the peer notices nothing |
 
 Only the newest run of packet numbers is kept. Keeping "all up to the highest" would acknowledge a packet that never came, and leave a lane waiting for ever.
 Only a node with 256 peers folds, since a folded peer loses what was known of its direct path. With that bound taken out, the mesh's tests all passed but the one that counts sleepers.

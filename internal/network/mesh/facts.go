@@ -24,6 +24,8 @@ type facts struct {
 	direct           atomic.Bool
 	// unsent is each lane's bytes, with those in the mailbox.
 	unsent [link.Bulk + 1]atomic.Int64
+	// copied says that these were made from a sleeper, and don't follow the peer.
+	copied bool
 }
 
 // moment is a time as one more than the nanoseconds since the mesh began, or zero for none.

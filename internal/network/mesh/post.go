@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -12,6 +13,9 @@ import (
 // The mailbox holds so many messages, and none for a lane that would then have more than so many bytes, which every queue
 // has room for. Any other sender takes the mesh's lock, and so meets the queue's own limit.
 const mailboxSize, mailboxLane = 1024, strangerQueue / 2
+
+// wakingBytes is the most that a message for a sleeper may have in the mailbox.
+const wakingBytes = 4 << 10
 
 // mailbox takes messages without the mesh's lock. The reader and the writer each hold that for a batch of packets,
 // and a step that waited for it would leave one of the loop's cores idle.
@@ -25,19 +29,21 @@ type mailbox struct {
 }
 
 type posted struct {
-	to *peer
+	to ids.Device
+	// unsent counts it meanwhile.
+	unsent *atomic.Int64
 	link.Message
 }
 
 // post reports whether the mailbox has taken a message.
-func (b *mailbox) post(to *peer, message link.Message) bool {
+func (b *mailbox) post(to ids.Device, unsent *atomic.Int64, message link.Message) bool {
 	b.mu.Lock()
 	writer, waiting := b.writer, len(b.posted)
-	unsent, size := &to.facts.unsent[message.Lane], int64(len(message.Data))
+	size := int64(len(message.Data))
 	taken := writer != nil && waiting < mailboxSize && unsent.Load()+size <= mailboxLane
 	if taken {
 		unsent.Add(size)
-		b.posted = append(b.posted, posted{to, message})
+		b.posted = append(b.posted, posted{to, unsent, message})
 	}
 	b.mu.Unlock()
 	if taken && waiting == 0 {
@@ -54,7 +60,10 @@ func (b *mailbox) serveBy(writer *loop.Task) {
 
 // Send implements [link.Network].
 func (m *Mesh) Send(to ids.Device, message link.Message) {
-	if p := m.published(to); p != nil && message.Lane <= link.Bulk && m.mail.post(p, message) {
+	// A sleeper's facts are a copy, so its first message isn't counted until it is collected, and must be small.
+	f := m.factsOf(to)
+	known := f != &noFacts && (!f.copied || len(message.Data) <= wakingBytes)
+	if known && message.Lane <= link.Bulk && m.mail.post(to, &f.unsent[message.Lane], message) {
 		return
 	}
 	m.mu.Lock()
@@ -74,8 +83,8 @@ func (m *Mesh) collect() {
 	if len(all) > 0 {
 		now := time.Now()
 		for _, message := range all {
-			m.accept(now, message.to.id, message.Message) // the peer may have been forgotten meanwhile
-			message.to.facts.unsent[message.Lane].Add(-int64(len(message.Data)))
+			m.accept(now, message.to, message.Message) // the peer may have been forgotten meanwhile
+			message.unsent.Add(-int64(len(message.Data)))
 		}
 		clear(all)
 	}
@@ -114,9 +123,6 @@ func (m *Mesh) Unsent(to ids.Device, lane link.Lane) int {
 
 // UnsentOf implements [link.Network].
 func (m *Mesh) UnsentOf(to ids.Device, strand ids.Strand) int {
-	if m.Unsent(to, link.Steady) == 0 {
-		return 0
-	}
 	flow := link.FlowOf(strand, link.Steady)
 	return aboutPeer(m, to, func(p *peer) int {
 		bytes := p.queue.FlowBytes(flow)

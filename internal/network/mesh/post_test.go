@@ -14,7 +14,7 @@ func TestSendingWaitsForNeitherTheReaderNorTheWriter(t *testing.T) {
 	a.mu.Lock()
 	unsent := make(chan int, 1)
 	go func() {
-		if a.UnsentOf(b.id, testStrand) == 0 {
+		if a.Unsent(b.id, link.Steady) == 0 {
 			a.Send(b.id, link.Message{Lane: link.Steady, Data: []byte("entry")})
 		}
 		unsent <- a.Unsent(b.id, link.Steady)

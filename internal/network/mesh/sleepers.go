@@ -139,7 +139,7 @@ func (m *Mesh) factsOfSleeper(device ids.Device) *facts {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if s, asleep := t.byID[device]; asleep {
-		f := new(facts)
+		f := &facts{copied: true}
 		s.tell(f)
 		return f
 	}

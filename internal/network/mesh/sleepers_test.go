@@ -101,8 +101,12 @@ func TestAFoldedSleeperKeepsItsSessionAndItsFacts(t *testing.T) {
 		caller.Resume()
 		called.Resume()
 		called.awaitHomes(t, 1)
-		caller.ask(t, host) // which can't be repeated under another session
-		host.ask(t, called)
+		caller.ask(t, host)        // which can't be repeated under another session
+		locked(host, func() bool { // a feed doesn't wait for the lock to wake a subscriber
+			host.Send(called.id, link.Message{Lane: link.Steady, Data: []byte("news")})
+			return true
+		})
+		called.next(t)
 		if more := host.counted().handshakes - handshakes; more != 0 {
 			t.Errorf("they took %d handshakes", more)
 		}

@@ -351,7 +351,8 @@ func (s *Source) serve(device ids.Device, sub *subscriber, t turn) time.Time {
 		delete(s.subscribers, device)
 		return t.now
 	}
-	if s.Paths.UnsentOf(device, s.Replica.Strand) >= messageBytes {
+	// The whole lane is asked about first, since that takes no lock.
+	if s.Paths.Unsent(device, link.Steady) >= messageBytes && s.Paths.UnsentOf(device, s.Replica.Strand) >= messageBytes {
 		return nextSlot(s.born, t.now, 4*promptPace)
 	}
 	goal, slow := t.Index, s.takesEditions(sub)
