@@ -3,7 +3,7 @@
 [At full size](where-the-time-goes-at-full-size.md) the transport took 28% of the hosts' time at the peak, and half under overload. Hosts stopped at 1.35 of two cores while
 goroutines waited for locks, and they took 230,000 new routes in 20 s with no payments at all.
 
-Unless a figure says otherwise, it is **scaled down**: `tallyfield --scale 0.03 --relays 7 --servers 3`, with every process on the same five cores of a busy machine. So counts can be trusted, and waits can't.
+Unless a figure says otherwise, it is **scaled down**: `tallyfield --scale 0.03 --relays 7 --servers 3`, with every process on the same five cores of a busy machine. So counts can be trusted, and waits can't. Payday was not profiled.
 
 ## The roofline
 
