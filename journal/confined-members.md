@@ -45,6 +45,8 @@ A voter of the last release can't parse `select:`. It would stop applying at the
 | A balance | 7 µs | 14 µs |
 | A payment through a trigger | 31 µs | 38 µs |
 
+On real nodes, `strandlab market --closed --members 100 --rate 400` took the voters 0.59, 0.58 and 0.56 cores, and with `--readers`, in turn, 0.55, 0.58 and 0.59. The commit is 6fb055ea.
+
 ## Left open
 
 An `UPDATE` or `DELETE` of a view makes SQLite compute the view again with one more term. In a view that joins, it may compute a hidden row's columns for that term, and an error there fails the statement. The member's values have no part in it.

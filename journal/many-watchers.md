@@ -37,3 +37,30 @@ A commit's author and those that it names by `strand_notify` skip the crowd's re
 | Lanes by running time, as in a multilevel feedback queue | Chosen |
 
 There are four lanes of eight: first runs, and those that last took under 0.1 s, under 2 s, or more. A run that outstays its lane moves to the next if that has room, and otherwise stops and waits there. Only the last option was built.
+
+The bug's own script now stays under its 500 MB. Such queries still all run again after any write to their table.
+
+## In the lab
+
+The first commit is 240391eb. The prototype's rig, on loopback, then gave 1.13 cores, 4.8 kB down and 1.6 kB up for each commit, and a median of 20 ms until the payee saw it, in one run with members that could read. The changes were not measured one by one.
+
+`strandlab market` has confined members, broadband's delays, and counts whole packets. Voters, relays and all 2,000 devices shared four cores of a machine whose load was about 50:
+
+| Seed | Cores | kB for a commit | MB an hour | Payee sees it: median; p99 |
+|---|--:|--:|--:|---|
+| 1 | 1.36 | 6.2 | 2.0 | 118; 6,054 ms |
+| 1 again, for 15 s with a profile | 1.94 | 8.3 | 2.5 | 70; 339 ms |
+| 2 | 1.94 | 6.0 | 2.1 | 60; 299 ms |
+| 3 | 1.84 | 6.5 | 2.2 | 73; 416 ms |
+
+**The targets are missed.** No payment failed. The first run's 6 s was not seen again, and its cause is unknown. It is past the 5 s that a live query is promised.
+
+In the profile, SQL took 59% of the leader's time. Each wallet's last payments are computed again every 2 s, from 50 scattered rows, and nearly always come out the same. The window doubles that query's cost, from 120 to 240 µs with warm pages.
+
+| Lead | Expected |
+|---|---|
+| Note the keys that a query has sought in each index, and test a commit's rows against those | It would remove nearly all of those runs. Pages are too coarse, and SQLite has no hook for a seek |
+| Run personal queries in every other look | About a fifth less, but a change that names nobody would take 4 of the promised 5 s. Not tried |
+| Give the window a view's rows without decoding them | About a tenth |
+
+Only the leader knows whom a commit names. A device goes on holding at the voter that last answered, so after the lead has moved it waits up to 2 s for news, until it next makes a round that is not held.

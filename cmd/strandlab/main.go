@@ -19,6 +19,7 @@ func commands() []*cobra.Command {
 	return []*cobra.Command{
 		upCommand(),
 		hammerCommand(),
+		marketCommand(),
 		peakCommand(),
 		overloadCommand(),
 		grayCommand(),
