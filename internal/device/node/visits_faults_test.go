@@ -1,0 +1,204 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/commit/outbox"
+	"github.com/strandline/strandline/internal/lab/packetnet"
+	"github.com/strandline/strandline/internal/strands/strand"
+)
+
+var visitSeeds = flag.Uint64("visit-seeds", 3, "how many stories TestWokenPhonesAreToldTheTruthWhateverFails tells")
+
+// tillRoll records what phones that wake and sleep are told of their payments, each of which adds its own row.
+type tillRoll struct {
+	*world
+	// acknowledged counts the direct payments that have succeeded.
+	acknowledged, numbered atomic.Int64
+
+	mu sync.Mutex
+	// told says of each payment's number whether it has committed. One in doubt is missing.
+	told map[int64]bool
+}
+
+func (r *tillRoll) tell(number int64, committed bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.told[number] = committed
+}
+
+// payment is now and then too large for a letter, or has a result that is too large for a reply.
+func (r *tillRoll) payment(phone *device, shape int) (number int64, program []byte) {
+	number = r.numbered.Add(1)
+	insert := fmt.Sprintf("INSERT INTO paid VALUES(%d)", number)
+	switch shape {
+	case 0:
+		insert += " -- " + strings.Repeat("x", 2000)
+	case 1:
+		insert += " RETURNING randomblob(3000)"
+	}
+	return number, phone.program(insert, increment)
+}
+
+func (r *tillRoll) pay(ctx context.Context, phone *device, shape int) error {
+	number, program := r.payment(phone, shape)
+	began := time.Now()
+	_, err := phone.strand().Submit(ctx, strand.Request{Program: program})
+	if took := time.Since(began); took > 30*time.Second || errors.Is(err, failure.NoQuorum) && took > 5*time.Second {
+		r.Errorf("payment %d took %v: %v", number, took, err)
+	}
+	if !errors.Is(err, failure.UnknownOutcome) {
+		r.tell(number, err == nil)
+	}
+	if err == nil {
+		r.acknowledged.Add(1)
+	}
+	return err
+}
+
+func (r *tillRoll) read(phone *device) {
+	least := r.acknowledged.Load()
+	if n, err := phone.count(strand.Fresh); err == nil && n < least {
+		r.Errorf("a fresh read on %s shows %d payments, after %d were acknowledged", phone.name, n, least)
+	}
+}
+
+// shop wakes a phone for a few requests at a time, until the end. It returns the queued payments' numbers by their ids.
+func (r *tillRoll) shop(phone *device, random *rand.Rand, end time.Time) (queued map[string]int64) {
+	queued = map[string]int64{}
+	upTo := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) >> random.IntN(6) }
+	for time.Now().Before(end) {
+		phone.node.Resume()
+		ctx, hangUp := context.WithCancel(r.Context())
+		var requests sync.WaitGroup
+		for range 1 + random.IntN(3) {
+			switch shape := random.IntN(8); random.IntN(6) {
+			case 0:
+				requests.Go(func() { r.read(phone) })
+			case 1, 2:
+				number, program := r.payment(phone, shape)
+				id, err := phone.strand().Outbox().Add(r.Context(), program, "", time.Time{})
+				if queued[id] = number; err != nil {
+					r.Error(err)
+				} else if shape == 2 {
+					time.Sleep(upTo(time.Second))
+					_ = phone.strand().Outbox().Cancel(r.Context(), id) // it may have its verdict
+				}
+			default:
+				requests.Go(func() { _ = r.pay(ctx, phone, shape) })
+			}
+			time.Sleep(upTo(6 * time.Second))
+		}
+		if random.IntN(5) == 0 {
+			hangUp()
+		}
+		requests.Wait()
+		if hangUp(); random.IntN(6) == 0 {
+			r.powerOff(phone)
+			phone.start()
+		}
+		phone.node.Suspend()
+		time.Sleep(upTo(30 * time.Second))
+	}
+	return queued
+}
+
+// strike causes one fault, and mends it.
+func (r *tillRoll) strike(voters, phones []*device, random *rand.Rand) {
+	lasts := func() { time.Sleep(time.Duration(random.IntN(12_000)) * time.Millisecond >> random.IntN(4)) }
+	victims := []*device{voters[random.IntN(3)], voters[random.IntN(3)]}[:1+random.IntN(2)]
+	switch random.IntN(6) {
+	case 0:
+		for _, d := range victims {
+			r.kill(d)
+		}
+		lasts()
+		for _, d := range victims {
+			if d.node == nil {
+				d.start()
+			}
+		}
+	case 1:
+		r.cyclePower(victims[0])
+	case 2:
+		for _, cut := range []bool{true, false} {
+			for _, d := range victims {
+				r.block(r.hosts[d], r.hosts[d], cut)
+			}
+			lasts()
+		}
+	case 3:
+		relay := r.relays[random.IntN(3)]
+		relay.kill()
+		lasts()
+		relay.start()
+	default:
+		wild := packetnet.Link{Delay: oneWay, Jitter: 6 * time.Second >> random.IntN(6), Loss: random.Float64() / 3, Duplicate: 0.2}
+		for _, l := range []packetnet.Link{wild, {Delay: oneWay}} {
+			for _, d := range [][]*device{phones, victims}[random.IntN(2)] {
+				r.packets.SetLink(r.hosts[d].String(), l)
+			}
+			lasts()
+		}
+	}
+	lasts()
+}
+
+func TestWokenPhonesAreToldTheTruthWhateverFails(t *testing.T) {
+	for seed := range *visitSeeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			runWorld(t, 3, func(w *world) {
+				voters, phone := w.foundWithPayee(3)
+				phones := []*device{phone, w.admit(voters[0], w.newNode(), "write"), w.admitWithoutCopy(voters[0]), w.admitWithoutCopy(voters[0])}
+				voters[0].mustExec("CREATE TABLE paid(number)")
+				r, end := &tillRoll{world: w, told: map[int64]bool{}}, time.Now().Add(4*time.Minute)
+				queued := make([]map[string]int64, len(phones))
+				var shopping sync.WaitGroup
+				for i, phone := range phones {
+					shopping.Go(func() { queued[i] = r.shop(phone, rand.New(rand.NewPCG(seed, uint64(1+i))), end) })
+				}
+				for random := rand.New(rand.NewPCG(seed, 0)); time.Now().Before(end); {
+					r.strike(voters, phones, random)
+				}
+				shopping.Wait()
+				for _, d := range w.devices {
+					w.packets.SetLink(w.hosts[d].String(), packetnet.Link{Delay: oneWay})
+				}
+				time.Sleep(time.Minute)
+				for i, phone := range phones {
+					phone.node.Resume()
+					w.must(r.pay(w.Context(), phone, 2))
+					for id, number := range queued[i] {
+						r.tell(number, phone.settled(id).State == outbox.Committed)
+					}
+				}
+				r.audit(voters[0])
+			})
+		})
+	}
+}
+
+func (r *tillRoll) audit(voter *device) {
+	refused := 0
+	for number := int64(1); number <= r.numbered.Load(); number++ {
+		rows, _ := voter.value(fmt.Sprint("SELECT count(*) FROM paid WHERE number = ", number)).(int64)
+		committed, known := r.told[number]
+		if rows > 1 || known && committed != (rows == 1) {
+			r.Errorf("payment %d has %d rows, and its phone was told that it committed: %v", number, rows, committed)
+		}
+		if known && !committed {
+			refused++
+		}
+	}
+	r.Logf("AUDIT of %d payments, %d were refused and %d left in doubt", r.numbered.Load(), refused, int(r.numbered.Load())-len(r.told))
+}
