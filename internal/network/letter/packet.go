@@ -72,7 +72,7 @@ const (
 // contents is a packet's sealed part.
 type contents struct {
 	flags uint8
-	// repeat numbers the repeat that this letter ends, from 1, or is 0.
+	// repeat numbers, from 1, the repeat that a letter ends or the latest that a reply follows. It is 0 for none.
 	repeat uint8
 	// got has a bit for each of the other side's messages that has come.
 	got      uint16

@@ -10,9 +10,9 @@ import (
 	"github.com/strandline/strandline/internal/network/session"
 )
 
-// freshFor is how far a first letter's stamp may be from the host's clock. Otherwise a relay could wake every strand whose
+// FreshFor is how far a first letter's stamp may be from the host's clock. Otherwise a relay could wake every strand whose
 // members it has served in a month. A device whose clock is further off loses a round trip.
-const freshFor = time.Minute
+const FreshFor = time.Minute
 
 // Reception is the host's side of a visit. It is all that the host keeps for the device.
 type Reception struct {
@@ -40,7 +40,7 @@ func (keys *DayKeys) Receive(now time.Time, from ids.Device, packet []byte) *Rec
 	r := &Reception{exchange: exchange{
 		Peer: c.greeting, id: id, nonce: nonce, grant: grant, first: first, later: grant.secret.cipher(id, nonce), newAt: now.Round(0),
 	}}
-	r.stale = now.Sub(time.Unix(0, int64(c.greeting.Stamp))).Abs() > freshFor
+	r.stale = now.Sub(time.Unix(0, int64(c.greeting.Stamp))).Abs() > FreshFor
 	if (*keys)[len(*keys)-1].number != grant.key {
 		r.next = keys.Grant(from)
 	}
@@ -97,7 +97,7 @@ func (r *Reception) Reply(now time.Time, m link.Message) []byte {
 
 func (r *Reception) seal(now time.Time, number int) []byte {
 	c := r.pack(number)
-	if !r.proved {
+	if c.repeat = r.repeats; !r.proved {
 		c.flags |= hasGreeting
 	}
 	if !r.proved && r.next != (Grant{}) {

@@ -10,12 +10,16 @@ import (
 )
 
 // Visit is the device's side.
-type Visit struct{ exchange }
+type Visit struct {
+	exchange
+	// repeatsAnswered is the number of the latest repeat that the host is known to have got.
+	repeatsAnswered uint8
+}
 
 // Begin starts a visit, which sends nothing yet.
 func Begin(now time.Time, grant Grant, own session.Greeting) *Visit {
 	id := draw(now)
-	return &Visit{exchange{Own: own, id: id, grant: grant, first: grant.secret.cipher(id, 0), newAt: now.Round(0)}}
+	return &Visit{exchange: exchange{Own: own, id: id, grant: grant, first: grant.secret.cipher(id, 0), newAt: now.Round(0)}}
 }
 
 // Answered reports whether the host has replied.
@@ -71,7 +75,7 @@ func (v *Visit) seal(now time.Time, c *contents) []byte {
 }
 
 // Read takes a packet of kind [Reply]. It returns the message in that, unless there is none or it has come before, and
-// the grant for the next visit.
+// the grant for the next visit. It returns false for one that is forged or brings no news, and so may be a replay.
 func (v *Visit) Read(packet []byte) (m *link.Message, next Grant, ok bool) {
 	// A host that has forgotten the visit draws another nonce for a copy of its first letter. Only one is ever believed.
 	nonce, key := binary.BigEndian.Uint64(packet[prefixSize:]), v.later
@@ -84,15 +88,22 @@ func (v *Visit) Read(packet []byte) (m *link.Message, next Grant, ok bool) {
 	if !ok || !v.Answered() && c.flags&hasGreeting == 0 {
 		return nil, next, false
 	}
+	news := !v.Answered() || c.repeat > v.repeatsAnswered
 	if !v.Answered() {
 		v.nonce, v.later, v.Peer = nonce, key, c.greeting
 	}
-	return v.unpack(&c), c.grant, true
+	m, v.repeatsAnswered = v.unpack(&c), max(v.repeatsAnswered, c.repeat)
+	return m, c.grant, news || m != nil
 }
 
 // Lacks reports whether a message of a lane may not have come.
 func (v *Visit) Lacks(now time.Time, lane link.Lane) bool {
 	return slices.ContainsFunc(v.lacking(now), func(i int) bool { return v.sent[i].Lane == lane })
+}
+
+// Overflows reports whether the host has answered, and may lack more than a repeat would bring it.
+func (v *Visit) Overflows(now time.Time) bool {
+	return v.Answered() && len(v.lacking(now)) > perRepeat
 }
 
 // Salvage takes out the Early messages that may not have come, oldest first. Only those are safe to send another way.

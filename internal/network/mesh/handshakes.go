@@ -185,7 +185,9 @@ func (c *circuit) answered(from route, packet []byte) {
 				return
 			}
 			c.Connect(now, h)
-			p.mustCall = false
+			if p.mustCall = false; p.visit != nil && p.visit.givenUp {
+				p.endVisit()
+			}
 			m.noteHost(p.id, letter.ParseGrant(h.Grant), c.Peer.Flags)
 			c.call, c.confirmed, p.stamp, m.peers.byToken[c.Peer.Token] = nil, true, max(p.stamp, c.Peer.Stamp), c
 			c.setRoute(now, from, true)
@@ -216,10 +218,10 @@ func (m *Mesh) called(now time.Time, from route, caller ids.Device, index uint32
 		}
 		return
 	}
-	// A call from before this run began may have been answered by the last. Once the caller has been heard, its own
+	// An old call may have been answered by the last run, or before its caller was forgotten. Once that has been heard, its own
 	// stamps are the measure, so a clock that is behind costs it one round trip, once.
 	h := &m.calls
-	newest := h.beforeRun
+	newest := max(h.beforeRun, uint64(now.Add(-letter.FreshFor).UnixNano()))
 	if p := m.find(caller); p != nil {
 		if p.answerAgain(now, from, packet) {
 			return

@@ -142,7 +142,7 @@ func (p *peer) serve(now time.Time) {
 	if p.search.retryAt.After(now) && p.hasWork(now) {
 		at = timing.Earlier(at, p.search.retryAt)
 	}
-	if p.visit != nil && p.current == nil && p.queue.Len(now) > 0 {
+	if p.visit != nil && p.mayVisit() && p.queue.Len(now) > 0 {
 		at = timing.Earlier(at, p.stayDue())
 	}
 	if draining && !p.isDraining(now) {

@@ -107,6 +107,7 @@ func (m *Mesh) charge(p *peer) {
 func (m *Mesh) forget(p *peer) {
 	m.peers.held, p.held = m.peers.held-p.held, 0
 	p.queue.Clear()
+	p.endVisit()
 	for len(p.circuits) > 0 {
 		p.circuits[0].close()
 	}

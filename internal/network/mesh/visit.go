@@ -39,6 +39,10 @@ type visit struct {
 	silences int
 	// asking says that no message has come since the latest new letter, and timed that its reply will show the round trip.
 	asking, timed bool
+	// givenUp says that a call is being made instead. The visit sends nothing then, unless its first reply was only late.
+	givenUp bool
+	// firstTrip is how long that reply took.
+	firstTrip time.Duration
 }
 
 // mayVisit reports whether the peer is a host to which this device would write letters.
@@ -47,9 +51,14 @@ func (p *peer) mayVisit() bool {
 	return granted && p.current == nil && !p.mustCall && p.mesh.directory.storing == 0 && p.is().voter
 }
 
+// outrunsCall reports whether a visit has been answered after all, and sooner than the call that was to replace it.
+func (p *peer) outrunsCall(now time.Time) bool {
+	return p.mustCall && p.hasVisit(now) && p.visit.Answered() && (p.current == nil || !p.current.Established())
+}
+
 // writeLetter reports whether a message has gone as a letter.
 func (p *peer) writeLetter(now time.Time, message link.Message) bool {
-	if !p.mayVisit() || !p.hasVisit(now) && (message.Lane != link.Early || !p.beginVisit(now)) {
+	if !p.mayVisit() && !p.outrunsCall(now) || !p.hasVisit(now) && (message.Lane != link.Early || !p.beginVisit(now)) {
 		return false
 	}
 	v := p.visit
@@ -63,7 +72,7 @@ func (p *peer) writeLetter(now time.Time, message link.Message) bool {
 	if overdue { // so this way may be of no use
 		p.repeat(now)
 	}
-	if p.visit == v && (!overdue || v.sentAt != now) {
+	if p.visit == v && !v.givenUp && (!overdue || v.sentAt != now) {
 		p.post(now, packet, echo)
 	}
 	return true
@@ -160,7 +169,7 @@ func (p *peer) repeat(now time.Time) {
 	case v.Over(now), v.Resumed() && !v.asking:
 		p.endVisit()
 		return
-	case now.Sub(v.sentAt) < timing.FirstRetry: // another strand's courier has just asked
+	case v.givenUp, now.Sub(v.sentAt) < timing.FirstRetry: // another strand's courier has just asked
 		return
 	case p.restrainVisit(now):
 		return
@@ -168,6 +177,9 @@ func (p *peer) repeat(now time.Time) {
 		v.restsUntil = v.sentAt.Add(timing.SlowResend)
 		return
 	case v.Repeats() == letter.MaxRepeats && v.silentSince.IsZero(): // the host is only slow
+		p.spillProbes(now)
+		return
+	case v.Repeats() == letter.MaxRepeats && now.Sub(v.silentSince) < link.RepeatAfter(v.firstTrip) && v.Answered(): // or the way is
 		return
 	case v.silences == silentRepeats && !v.Answered() || v.Repeats() == letter.MaxRepeats:
 		p.abandonVisit(now)
@@ -181,7 +193,7 @@ func (p *peer) repeat(now time.Time) {
 		if v.at.HeardAt().Before(v.sentAt) {
 			v.at.Check(now) // which finds a relay that has died, or a network that blocks UDP
 		}
-		if v.at = p.nextRelay(now, v); v.at == nil {
+		if !p.moveVisit(now) {
 			p.abandonVisit(now)
 			return
 		}
@@ -190,9 +202,26 @@ func (p *peer) repeat(now time.Time) {
 	p.sendRepeat(now)
 }
 
+// moveVisit reports whether there was a relay to go on at.
+func (p *peer) moveVisit(now time.Time) bool {
+	next := p.nextRelay(now, p.visit)
+	p.visit.at = cmp.Or(next, p.visit.at)
+	return next != nil
+}
+
+// spillProbes has a session bring the host those that no repeat would.
+func (p *peer) spillProbes(now time.Time) {
+	for _, message := range p.visit.Salvage(now) {
+		message.Letter = false
+		p.enqueue(now, message)
+	}
+}
+
 func (p *peer) sendRepeat(now time.Time) {
 	v := p.visit
-	v.sentAt, v.timed = now, false
+	if v.sentAt, v.timed = now, false; v.Overflows(now) {
+		p.spillProbes(now)
+	}
 	for _, packet := range v.Repeat(now) {
 		p.mesh.counts.resentBytes += int64(len(packet))
 		p.post(now, packet, false)
@@ -205,7 +234,9 @@ func (p *peer) sendRepeat(now time.Time) {
 func (p *peer) abandonVisit(now time.Time) {
 	probes := p.visit.Salvage(now)
 	p.mustCall = !p.visit.Answered() && !p.isBusy(now)
-	p.endVisit()
+	if p.visit.givenUp = p.mustCall; !p.mustCall {
+		p.endVisit()
+	}
 	for _, message := range probes {
 		p.enqueue(now, message)
 	}
@@ -216,7 +247,7 @@ func (p *peer) abandonVisit(now time.Time) {
 // the other voters' answers are likely to make it unneeded. So it is sought further only by a repeat.
 func (p *peer) visitAbsent(now time.Time, at *relayconn.Conn) {
 	v := p.visit
-	if v == nil || v.at != at || v.silentSince.IsZero() || slices.Contains(v.absentAt, at) {
+	if v == nil || v.givenUp || v.at != at || v.silentSince.IsZero() || slices.Contains(v.absentAt, at) {
 		return
 	}
 	v.absentAt = append(v.absentAt, at)
@@ -224,7 +255,7 @@ func (p *peer) visitAbsent(now time.Time, at *relayconn.Conn) {
 	if wasHub := p.flags&session.Hub != 0; wasHub && len(v.absentAt) == 1 && p.queue.Len(now) == 0 {
 		return
 	}
-	if v.at = p.nextRelay(now, v); v.at == nil || len(v.absentAt) == likelyRelays {
+	if len(v.absentAt) == likelyRelays || !p.moveVisit(now) {
 		p.abandonVisit(now)
 	} else {
 		p.sendRepeat(now)
@@ -247,12 +278,13 @@ func (m *Mesh) readReply(now time.Time, from route, kind letter.Kind, id uint64,
 		return
 	}
 	if !wasAnswered {
+		v.givenUp, v.firstTrip = false, now.Sub(v.began)
 		m.noteHost(p.id, cmp.Or(next, m.secrets.Hosts[p.id].Grant), v.Peer.Flags)
 	}
 	if v.timed && message != nil {
 		p.noteTrip(now, now.Sub(v.sentAt))
 	}
-	if message != nil || !wasAnswered || !v.silentSince.IsZero() { // an echo is no news
+	if message != nil || !wasAnswered || !v.silentSince.IsZero() {
 		v.at, v.absentAt, v.silentSince, v.silences, v.timed = from.relay, nil, time.Time{}, 0, false
 		p.heardInVisit(now)
 		p.takeFromVisit(now, v.Peer, message)
@@ -272,7 +304,6 @@ func (p *peer) stay(now time.Time) bool {
 	case p.reception != nil:
 		return p.stayAsHost(now)
 	case !p.mayVisit():
-		p.endVisit()
 		return false
 	case p.visit != nil && !p.visit.Answered() && !p.hasVisit(now):
 		p.abandonVisit(now)
