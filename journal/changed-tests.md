@@ -643,13 +643,13 @@ That reader also judged the forms that earlier second readers had written in pla
 
 | Change | Verdict |
 |---|---|
-| `TestARepeatPaysOnceThoughTheUpgradeCutsItsOldBacklogInTwo` was expected to fail. On the same set-up it now demands the refusal, and that the device's next write runs | Not yet read |
-| `TestARepeatPaysOnceThoughARollbackAndAForgettingComeAtOnce` was expected to fail. On the same set-up it now demands `spent`, one payment, and that the phone's next write runs | Not yet read |
-| The ledger's model has its phones of level 4 send the marks that they have heard, as the real outbox does. Its demands are unchanged | Not yet read |
-| `TestSpentKeysLoseTheirResultsThoughNoNewKeyFollows` was expected to fail. It now demands that the results stay while the key is live, and go at an unkeyed write an hour later, where it had waited three. It no longer forgets the key, which `TestForgettingGivesBackTheRoomOfAnIdleStrandsKeys` does | Not yet read |
-| `TestARecoveryNamesTheOutlinesThatWouldNotTellItOfRemovals` showed a removed admin let back in. As `TestARecoveryStopsForAnOutlineThatWithholdsARemoval` it demands a refusal on the same set-up, and then the same warning once the admin has answered | Not yet read |
-| `TestAMemberThatSharesARelayWithAMajorityCommits` vouches for an only voter only if that has also lost power. Its seeds, steps and limits are unchanged, and all pass | Not yet read |
-| The plant `lost-commit-places-a-backlog` is fitted to the new placing. Seed 12 still catches it, but as a write that ran twice, which it now demands in place of a standing payment that is called rejected | Not yet read |
+| `TestARepeatPaysOnceThoughTheUpgradeCutsItsOldBacklogInTwo` was expected to fail. On the same set-up it now demands the refusal, and that the device's next write runs | Stricter. The set-up only gains the position of the device's admission, and the demand is turned round |
+| `TestARepeatPaysOnceThoughARollbackAndAForgettingComeAtOnce` was expected to fail. On the same set-up it now demands `spent`, one payment, and that the phone's next write runs | Stricter. The set-up is the same, and it adds the next write |
+| The ledger's model has its phones of level 4 send the marks that they have heard, as the real outbox does. Its demands are unchanged | As strict. Its phones have every mark where a real one may have only the latest, but that is the one which decides. Its wait for a sweep follows the row's new form. `TestAForgettingsMarkTravelsInLetters` has the real path |
+| `TestSpentKeysLoseTheirResultsThoughNoNewKeyFollows` was expected to fail. It now demands that the results stay while the key is live, and go at an unkeyed write an hour later, where it had waited three. It no longer forgets the key, which `TestForgettingGivesBackTheRoomOfAnIdleStrandsKeys` does | Stricter. Results must now go with no forgetting, sooner, and across a restart, and the repeat must still be spent |
+| `TestARecoveryNamesTheOutlinesThatWouldNotTellItOfRemovals` showed a removed admin let back in. As `TestARecoveryStopsForAnOutlineThatWithholdsARemoval` it demands a refusal on the same set-up, and then the same warning once the admin has answered | Stricter. It adds the refusal, and keeps the old demand |
+| `TestAMemberThatSharesARelayWithAMajorityCommits` vouches for an only voter only if that has also lost power. Its seeds, steps and limits are unchanged, and all pass | Stricter. It vouches in fewer cases, and draws the same random numbers |
+| The plant `lost-commit-places-a-backlog` is fitted to the new placing. Seed 12 still catches it, but as a write that ran twice, which it now demands in place of a standing payment that is called rejected | As strict. The same fault is planted, the same seed must catch it, and the finding is one of a write that ran twice |
 
 ### Seals
 

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,9 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/lab/packetnet"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 var visitSeeds = flag.Uint64("visit-seeds", 3, "how many stories TestWokenPhonesAreToldTheTruthWhateverFails tells")
@@ -76,7 +79,9 @@ func (r *tillRoll) read(phone *device) {
 // shop wakes a phone for a few requests at a time, until the end. It returns the queued payments' numbers by their ids.
 func (r *tillRoll) shop(phone *device, random *rand.Rand, end time.Time) (queued map[string]int64) {
 	queued = map[string]int64{}
-	upTo := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) >> random.IntN(6) }
+	upTo := func(limit time.Duration) time.Duration {
+		return time.Duration(random.Int64N(int64(limit))) >> random.IntN(6)
+	}
 	for time.Now().Before(end) {
 		phone.node.Resume()
 		ctx, hangUp := context.WithCancel(r.Context())
@@ -201,4 +206,22 @@ func (r *tillRoll) audit(voter *device) {
 		}
 	}
 	r.Logf("AUDIT of %d payments, %d were refused and %d left in doubt", r.numbered.Load(), refused, int(r.numbered.Load())-len(r.told))
+}
+
+func TestAForgettingsMarkTravelsInLetters(t *testing.T) {
+	runVillage(t, func(v *village) {
+		phone := v.admitWithoutCopy(v.voters[0])
+		phone.mustExec(increment) // so that its next queued write goes ahead
+		phone.node.Suspend()
+		old := phone.queueUnder("rent", increment)
+		v.must(v.voters[0].op(roster.ForgetKeys()))
+		time.Sleep(time.Minute)
+		phone.node.Resume()
+		phone.wantOutcome(old, outbox.Spent)
+		phone.wantOutcome(phone.queueUnder("eggs", increment), outbox.Committed)
+		if relays := phone.node.Network().Relays(phone.strand().ID()); slices.ContainsFunc(relays, func(r link.RelayState) bool { return r.Reserved }) {
+			v.Error("the phone has taken a reservation, as for a session")
+		}
+		v.voters[0].wantCount(strand.Fresh, 4)
+	})
 }
