@@ -672,3 +672,4 @@ That reader also judged the forms that earlier second readers had written in pla
 | `TestAHostForgetsTheSleepersThatItHasNoRoomFor` demanded that the sleeper used longest ago be the one forgotten. Sleepers are now folded, and any of them may make room, so it demands that two of three are kept, and that all three then reach the host, where it asked that of one | Not yet read |
 | The lane in `TestEachStrandsMessagesArriveOnceAndInOrder` reports its unsent bytes, where it counted messages. The test demands the same | Not yet read |
 | `gray` has two more cases, `leader:uplink` and `relay:large-loss`. The others draw the same faults from each seed, but for a bare `leader`, `follower` or `relay` | Not yet read |
+| `TestAWindowHasItsTransactionsLimits` gave every case 1 s, so under the race detector those that must run out of memory ran out of time first. Only the cases about time have that limit now. Each demands the same error | Not yet read |

@@ -124,7 +124,6 @@ func TestARefusalNamesTheMissingCapability(t *testing.T) {
 func TestAWindowHasItsTransactionsLimits(t *testing.T) {
 	s, eve := twoWorlds(t)[0], member("eve", eveCan+",select:huge,select:big")
 	s.exec(`CREATE VIEW huge AS SELECT zeroblob(1e6) FROM generate_series(1, 100); CREATE TABLE big(n INTEGER PRIMARY KEY)`)
-	s.budget.Time = time.Second
 	s.pool.FitMemory(8 << 30)
 	for sql, want := range map[string]string{
 		`SELECT max(value + 0) FROM generate_series(1, 1e18), listings`:                   "ran for more",
@@ -133,6 +132,9 @@ func TestAWindowHasItsTransactionsLimits(t *testing.T) {
 		`INSERT INTO dm(body) SELECT zeroblob(1e6) FROM generate_series(1, 1000)`:             "fewer rows",
 		"SELECT " + strings.Repeat("randomblob(15e6) || '', ", 30) + "1 FROM listings, plain": "memory",
 	} {
+		if s.budget.Time = 0; want == "ran for more" { // a slow machine would run out of time before memory
+			s.budget.Time = time.Second
+		}
 		wantFailure(t, s.try(eve, sql), failure.TooLarge, want)
 		must(t, s.try(eve, `DELETE FROM dm WHERE 0`))
 	}
