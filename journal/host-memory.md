@@ -29,6 +29,9 @@ The rest of what is resident is garbage, [in proportion to what is scanned](garb
 
 With the first four and the early collections, three hosts of that Tallyfield were resident at 1,458 MB, against 1,936. **That is one run each, and not like for like:** the first had just formed its network, the second opened it from the disk, and other work had landed between.
 
+`idle --strands 3000 --rest 45s`, once each, with b93fcbfe first: hosts that were started on their data took 136 and 120 MB. **Hosts that had just made their strands took 323 and 388,** and later 257 and 289.
+That loss was not traced. The early collections are polled for, and so may let more garbage gather among strands that are opening.
+
 ## Wrong guesses, and what lost
 
 - **The first blocks were scanned row by row.** A lookup seemed too rare to matter. But a feed asks after every subscriber at every push, and that took 2.3% of a host's time. A list of tags at the head of each block took a lookup among 2,000 from 960 ns to 310.

@@ -2,15 +2,15 @@ package voting
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/commit/courier"
+	"github.com/strandline/strandline/internal/lab/bubble"
 )
 
 func TestAFollowerRemembersOnlyThoseWhoMayStillBeAsking(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var w askers
 		for member := range byte(100) {
 			time.Sleep(courier.ProbeLife / 2)
