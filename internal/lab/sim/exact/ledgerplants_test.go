@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-var runsLedgerPlants = flag.Bool("ledger-plants", false, "build and run the ledger's model with each of its bugs, which takes minutes")
+var runsLedgerPlants = flag.Bool("ledger-plants", false, "build and run the ledger's model and the tests of visits with each of their bugs, which takes minutes")
 
 const (
 	ledgerDir = "internal/commit/ledger/"
@@ -43,30 +43,34 @@ var ledgerPlants = map[string]struct {
 }
 
 func TestTheLedgersModelCatchesEachPlantedBug(t *testing.T) {
+	for name, plant := range ledgerPlants {
+		t.Run(name, func(t *testing.T) { expectCatch(t, plant.edits, ledgerDir, "^TestAWriteRunsAtMostOnce", plant.finding) })
+	}
+}
+
+// expectCatch demands that some tests of a package fail with a finding, once the edits have been made.
+func expectCatch(t *testing.T, edits []edit, dir, tests, finding string) {
+	t.Helper()
 	root, err := filepath.Abs("../../../..")
 	if err != nil {
 		t.Fatal(err)
 	}
-	for name, plant := range ledgerPlants {
-		t.Run(name, func(t *testing.T) {
-			edited := map[string]string{}
-			if err := apply(edited, root, plant.edits); err != nil {
-				t.Fatal(err)
-			}
-			if !*runsLedgerPlants {
-				t.Skip("it fits the source, and -ledger-plants runs it")
-			}
-			t.Parallel()
-			overlay, err := writeOverlay(t.TempDir(), edited)
-			if err != nil {
-				t.Fatal(err)
-			}
-			model := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "^TestAWriteRunsAtMostOnce", "./"+ledgerDir)
-			model.Dir = root
-			out, err := model.CombinedOutput()
-			if t.Logf("found %d times", strings.Count(string(out), plant.finding)); err == nil || !strings.Contains(string(out), plant.finding) {
-				t.Errorf("the model did not find that %s:\n%.2000s", plant.finding, out)
-			}
-		})
+	edited := map[string]string{}
+	if err := apply(edited, root, edits); err != nil {
+		t.Fatal(err)
+	}
+	if !*runsLedgerPlants {
+		t.Skip("it fits the source, and -ledger-plants runs it")
+	}
+	t.Parallel()
+	overlay, err := writeOverlay(t.TempDir(), edited)
+	if err != nil {
+		t.Fatal(err)
+	}
+	model := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", tests, "./"+dir)
+	model.Dir = root
+	out, err := model.CombinedOutput()
+	if t.Logf("found %d times", strings.Count(string(out), finding)); err == nil || !strings.Contains(string(out), finding) {
+		t.Errorf("the tests did not find that %s:\n%.2000s", finding, out)
 	}
 }

@@ -27,6 +27,13 @@ var plants = map[string][]edit{
 	"slate-proves-sealed":      {{"internal/trust/witness/seal.go", "w.disk.NewBatch(), ids.Nonce()", "w.disk.NewBatch(), w.Incarnation()"}},
 	"never-seals":              {{"internal/trust/witness/seal.go", "len(relays) == 0 ||", "true ||"}},
 	"choice-readmits":          {{"internal/strands/arbiter/removals.go", "if err != nil || by.Readmit {", "if err != nil || true {"}},
+	"direct-write-ahead": {
+		{"internal/commit/courier/ahead.go", "m.parked.Len() == 0", "m.line.Len() == 0"},
+		{"internal/commit/courier/ahead.go", "m.parked.Front()", "m.line.Front()"},
+		{"internal/commit/courier/ahead.go", "!d.submit.GetOrdered() || ", ""},
+		{"internal/commit/courier/ahead.go", "replayable = true", "replayable = false"},
+		{"internal/network/wire/letter.go", "e.GetSubmit().GetOrdered() && ", ""},
+	},
 	"never-rests": {
 		{"internal/commit/consensus/leader.go", "if done && !g.unsettled()", "if false && !g.unsettled()"},
 		{"internal/commit/consensus/leader.go", "g.callMembers()\n", "g.callMembers(); g.lookIn(beat); for p := range g.others { g.heartbeat(p.seat) }\n"},
