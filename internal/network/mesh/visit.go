@@ -171,6 +171,9 @@ func (p *peer) repeat(now time.Time) {
 		return
 	case v.givenUp, now.Sub(v.sentAt) < timing.FirstRetry: // another strand's courier has just asked
 		return
+	case v.at.IsOpening() && now.Sub(v.began) < timing.TryElsewhere: // nothing has left yet
+		v.sentAt = now
+		return
 	case p.restrainVisit(now):
 		return
 	case p.isSlow(now) && now.Sub(v.sentAt) < timing.SlowResend:

@@ -53,6 +53,8 @@ type parish struct {
 	relays     []*testRelay
 	addresses  []string
 	hub, phone keeper
+	// adapt, if set, changes the options of each start.
+	adapt func(name string, o *Options)
 }
 
 func inParish(t *testing.T, test func(*parish)) {
@@ -82,8 +84,12 @@ func (p *parish) start(old keeper, name, host string, secrets []byte, own level.
 	}
 	k := keeper{&device{id: idOf(name), inbox: make(chan received, 256), echoes: make(chan received, 256), ready: make(chan struct{})}, new(atomic.Pointer[[]byte])}
 	k.kept.Store(&secrets)
+	o := Options{Listen: host + ":0", RelayedOnly: true, Sockets: socketsOf(p.T), Level: own}
+	if p.adapt != nil {
+		p.adapt(name, &o)
+	}
 	var err error
-	if k.Mesh, err = New(keyOf(name), k, Options{Listen: host + ":0", RelayedOnly: true, Sockets: p.Listen, Level: own}); err != nil {
+	if k.Mesh, err = New(keyOf(name), k, o); err != nil {
 		p.Fatal(err)
 	}
 	close(k.ready)

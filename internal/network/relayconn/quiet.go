@@ -36,6 +36,11 @@ func (c *Conn) Post(now time.Time, f hop.Frame, echo bool) {
 	}
 }
 
+// IsOpening reports whether frames are waiting for a WebSocket, or for the relay's name to be looked up.
+func (c *Conn) IsOpening() bool {
+	return c.stream == nil && (c.set.Web != nil && c.dialing || len(c.ips) == 0 && c.resolving != [2]bool{})
+}
+
 // noteForEcho is given each packet as it is sealed.
 func (c *Conn) noteForEcho(packet []byte) {
 	if !c.echoAt.IsZero() && c.echo == nil {
