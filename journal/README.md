@@ -189,6 +189,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Slices of the whole network, and their baseline](slices.md)
 - [Where the time goes at full size](where-the-time-goes-at-full-size.md)
 - [Busy is not away](busy-voters.md)
+- [Letters](letters.md)
 - [Relays admit whole visits](admission.md)
 - [Payday: a million members](payday.md)
 - [The baseline](baseline.md)

@@ -1,0 +1,87 @@
+# Letters
+
+**Decision:** a device that has just woken pays by single packets, under a secret that its host derives from a key of the day. The courier alone has them repeated. A queued write goes beside its probes, and a device that stays makes a session of the visit. [The protocol](../docs/formats/visits.md) has the rules, and [admission](admission.md) the relays' half.
+
+b7a3c150 built visits, and 062ba8b5 the queued writes.
+
+## The problem
+
+A trace of one payment from a light device showed its relays sending 35 packets and 7.9 kB. Six of the packets were the probes, the payment and their answers. The rest of the phone's were a ticket, a challenge, a reservation, repeated answers, echoes and acknowledgements. Handshakes took 0.85 of the hosts' 3.8 ms, and each host then kept 8 kB for the sleeper.
+With a host dead it was worse: phones that had paid went on calling it, which is what kept [busy hosts](bugs/long-turns-starve-handshakes.md) and [thin relays](bugs/thin-relays-stay-full.md) from recovering.
+
+A prototype, with no tests, had cut that to 17 packets. Its holes were day keys that were never erased, a saved counter, replies that had to fit one packet, and stale hints that cost 150 ms with a host dead.
+
+## The options
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What a visit is | A session that is resumed under a shared secret; a protocol of its own | Its own. A session would have brought back its acknowledgements, its resends from both ends, and the searches for the absent, so that nothing could bound it. Reasoned, not built |
+| How a device stays | A second kind of call; making a session of the visit | The second. It takes no round trip, and the same step serves a large request, a large reply and a feed. It costs a greeting of 38 bytes in each first letter and its reply |
+| The relay's ticket | Saved, as in the prototype; a new hello at each start | A hello, which takes no round trip either. A saved ticket lets whoever watches the link follow a phone across starts, and a restored folder would use its counter again. A relay pays one key exchange, as it did before: hellos were 6% of its computing in the runs below |
+| Whom a restarted app probes | The saved leader and one follower; all voters | All. That is one more letter and reply, about 0.4 kB, and a dead host then costs nothing. The third answer also stands in for a follower's echo |
+| Who repeats | A timer beside the letters; the courier | The courier, which alone knows whether anybody still waits. The probe of a dead third voter is never sent again |
+| Which letter a reply answers | The latest, as in the prototype; bitmaps both ways | Bitmaps. With two letters out, "the latest" takes a lost reply for delivered. The courier knows what is unanswered, so nothing need be matched |
+| A majority's word for a queued write | A follower's MAC of the verdict; the round that goes beside it | The round. It comes back before the verdict, and a confirmed leader is storage, which doesn't lie |
+| Hiding a queued write from a removed leader | A key that needs a follower's part; a short life for the hint | An hour's life. The key would add a hop between voters, 20 ms, where the target leaves 15 |
+
+## What it gains
+
+**Scaled down,** on four shared cores with data in memory: `payday --scale 0.003 --market-size 100 --load 12 --relays 3 --cap-mbit 0 --server-cores 0 --relay-cores 0 --warmup 6s --phase 15s --rest 3s --phases steady,both-die`, on `lte`.
+The builds are b7a3c150 and its parent, taking turns, on seeds 1 to 3. Every payment was answered, and every audit clean.
+
+| For a payment | Before | Letters |
+|---|---|---|
+| Relays' kB | 5.3, 4.9, 5.1 | 3.9, 3.8, 3.9 |
+| Relays' packets | 21, 19, 20 | 14, 14, 14 |
+| Hosts' ms | 5.3, 5.6, 5.3 | 4.6, 4.5, 4.4 |
+| p99 from sleep, ms | 397, 467, 713 | 299, 356, 634 |
+| With a host and a relay dead: relays' kB | 8.3, 8.2, 9.2 | 4.3, 3.9, 4.2 |
+| Their packets | 29, 28, 31 | 13, 13, 13 |
+| Hosts' ms | 5.0, 5.1, 5.1 | 4.0, 3.9, 3.9 |
+| Median from sleep; the calm one | 259, 260, 262; 245, 248, 245 | 257, 259, 251; 246, 246, 245 |
+| p99 from sleep | 703, 705, 710 | 699, 718, 652 |
+
+So few devices pay so often that only half the payments are from sleep, and most of the hosts' time is their idle cost, shared among 85 payments a second. Neither figure is a slice's. We did not find what made seed 3's tail on both builds.
+Of the 3.9 kB in the first run, voters' frames are 1.2, phones' 0.9, feeds and copies 0.6, and headers 1.2. Echoes were 0.3 kB or more of that. The roofline is 2.9 kB with a probe, and has no feeds or echoes.
+
+On the virtual clock a suspended phone's payment is 4 packets and 1.5 kB on its own link, if its voters share a relay. Letters alone, without admission, made both tests of a collapse pass.
+
+`cold --samples 200 --queued 200 --idle 25s`, with data in memory, seeds 1 to 3. That build has admission too.
+
+| p99, ms | Direct | Queued, until its verdict |
+|---|---|---|
+COLD
+
+One run with data on the busy shared disk gave 177 and 148 on `broadband`. A queued write waits for the phone's own syncs.
+
+## What a reader of the design found
+
+A model that had not written the protocol attacked it before it had landed.
+
+| Finding | What changed |
+|---|---|
+| A relay could learn who is a member, if a stranger's letter and a bad seal were answered differently | Both get *unknown*, and the seal is tried first |
+| A first letter can be replayed for 30 days, to wake strands, to pass for the phone being there, or to divert a verdict | Its message is delivered only within a minute of its stamp. Only a later letter counts as heard, or moves a proved visit |
+| An overloaded host is silent, so a crowd would turn to handshakes just then | A host that has answered in the visit is never called, nor one that its relay says is busy. One that has never answered still is, once, after 1.6 s |
+| A write that goes ahead can't be called unsent | Only browsers tell that, so they send nothing ahead. A cancellation always went through the log |
+| A removed leader learns the write's id, and could forge its verdict in a later try | No answer counts for a queued write that no confirmed leader has been sent |
+| Grants must go with the device's identity | Their file names its device. We did not bind the host's id into the secret, since day keys are random and that file's check covers a copy |
+| Confinement must apply to letters | They reach the same handler as a session's messages |
+
+## What went wrong
+
+- **A feed was sent twice.** A phone now proves its address only when it stays, so the relay held the feed's large packets, and let a small later one pass. The session took the first for lost, which cost 1.6 kB. Held frames now keep their channel's order.
+- **A lost challenge stalled a large reply for 4 s,** since letters drew no other. Once a relay has challenged, every packet draws one again.
+- **Alternating between two relays was too few.** A test with three dead relays of four failed once. A visit now prefers a relay that it has heard, and then one that it has not tried. The test has passed since, but we never saw it fail twice, so that cause is a guess.
+- **A browser opened two WebSockets,** since the first took longer than a repeat.
+- **Writes went ahead to a removed only voter,** which `TestAFormerOnlyVoterCannotConfirmItsOwnRecovery` forbids. That is the price of the hint, but such a voter is usually a person's device. So only a leader of three or more gets writes ahead, and the test is unchanged. A removed host can still read one.
+- Before that limit, seed 114 of `TestTwoRecoveriesAndTheirChoicesEndInOneHistory` failed 5 runs of 20. A write had committed in a history that then lost, and the admins' choices went on being refused for want of `--readmit`. We took that for the test's choices meeting another order of events, and did not prove it.
+
+## What is left
+
+- **Little could be deleted.** Older phones, first contact and devices that stay all need sessions, with their resends and searches. The change adds about 1,900 lines.
+- The bound is a visit's. A payment whose visit fails goes on in a session, which only the budgets bound.
+- A phone with a replica that reads as it wakes now waits one more round trip for its feed, since it no longer has a session, and `Follow` may not go in a first letter.
+- An app that is killed says no goodbye, so a host keeps any session that it had.
+- A restarted app whose home relay is dead loses 200 ms each time. One whose network blocks UDP takes 0.8 s to reach TCP.
+- The exact simulator's random faults meet the writes that go ahead, and their replays, but letters only in its pulses. A seeded enemy in `letter`'s own tests stands in, and 14 planted bugs check those tests.
