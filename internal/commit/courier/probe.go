@@ -305,7 +305,7 @@ func (m *machine) sendProbes(now time.Time, targets []ids.Device, need wire.Prob
 	reading := slices.ContainsFunc(m.queries, func(q *query) bool { return q.kind == forIndex })
 	probe := &wire.Probe{
 		Epoch: m.council.GetEpoch(), Number: m.council.GetNumber(), Need: need, Sent: m.mark + uint64(m.issued),
-		Reading: reading, WaitedS: uint32(m.longestQuery(now) / time.Second),
+		Reading: reading, WaitedS: uint32(m.longestQuery(now) / time.Second), Wide: len(targets) > council.Majority(m.council),
 		// A voter with a full disk counts for a read but not for a write, so one that is only expected must not spoil a read.
 		Writing: m.line.Len()+m.parked.Len() > 0 || now.Sub(m.writingAt) < freshFor || m.expects(now) && !reading,
 	}

@@ -93,6 +93,27 @@ func TestAWokenPhonePaysInAFewPacketsAndAsQuicklyWithAFollowerDead(t *testing.T)
 	})
 }
 
+func TestAWokenPhoneOnARadioWaitsForNoLostPacket(t *testing.T) {
+	runVillage(t, func(v *village) {
+		const radio = 40 * time.Millisecond
+		host := v.hosts[v.phone]
+		v.packets.SetLink(host.String(), packetnet.Link{Delay: radio})
+		for lost := -1; lost <= 16; lost++ { // the first two have it learn its link and the quickest voters
+			n := 0
+			v.packets.SetFilter(func(from, to netip.AddrPort, _ []byte) bool {
+				if from.Addr() != host && to.Addr() != host {
+					return true
+				}
+				n++
+				return n != lost
+			})
+			if took, _, err := v.pay(); err != nil || lost > 0 && took > wokenPayment+2*radio+5*time.Millisecond {
+				v.Errorf("without packet %d it took %v: %v", lost, took, err)
+			}
+		}
+	})
+}
+
 func TestNoQuorumIsFinalForAWokenPhone(t *testing.T) {
 	runVillage(t, func(v *village) {
 		dead := v.followers()

@@ -1,6 +1,8 @@
 package relayconn
 
 import (
+	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/timing"
@@ -11,9 +13,11 @@ import (
 // proves no address and says no goodbye. Its first ping ends that.
 type quiet struct {
 	isQuiet bool
-	// echo is the latest packet, which leaves again at echoAt. The relay takes a counter once, so that costs its uplink nothing.
-	echo   []byte
-	echoAt time.Time
+	// echoes are packets that leave again at echoAt. The relay takes a counter once, so they cost its uplink nothing.
+	// wantsEcho says that the packet being filled is to be one.
+	echoes    [][]byte
+	echoAt    time.Time
+	wantsEcho bool
 }
 
 // Post is [Conn.Send] for a letter. With echo, its packet is sent twice.
@@ -22,17 +26,21 @@ func (c *Conn) Post(now time.Time, f hop.Frame, echo bool) {
 	if !c.active && !c.down && !c.kept() && !mayUseStream {
 		c.isQuiet = true
 	}
-	if echo && c.stream == nil {
-		c.echoAt = now.Add(timing.EchoGap)
+	if c.isQuiet {
+		c.sendQuietly(now, &f)
+	} else {
+		c.Send(now, f)
+	}
+	if echo && c.stream == nil && c.packet > 0 {
+		c.wantsEcho, c.echoAt = true, cmp.Or(c.echoAt, now.Add(timing.EchoGap))
 		c.set.wakeAt(c.echoAt)
 	}
-	if !c.isQuiet {
-		c.Send(now, f)
-		return
-	}
+}
+
+func (c *Conn) sendQuietly(now time.Time, f *hop.Frame) {
 	c.usedAt, c.confirmed = now, c.confirmed && now.Round(0).Sub(c.heardAt) <= timing.RouteIdle
 	if c.set.wakeAt(now.Add(timing.ConnIdle)); !now.Before(c.busyUntil) {
-		c.write(now, &f)
+		c.write(now, f)
 	}
 }
 
@@ -43,9 +51,10 @@ func (c *Conn) IsOpening() bool {
 
 // noteForEcho is given each packet as it is sealed.
 func (c *Conn) noteForEcho(packet []byte) {
-	if !c.echoAt.IsZero() && c.echo == nil {
-		c.echo = append(c.echo, packet...)
+	if c.wantsEcho && !c.echoAt.IsZero() {
+		c.echoes = append(c.echoes, bytes.Clone(packet))
 	}
+	c.wantsEcho = false
 }
 
 // sendEcho does so if it is due, and returns when it will be.
@@ -53,12 +62,14 @@ func (c *Conn) sendEcho(now time.Time) time.Time {
 	if c.echoAt.IsZero() || now.Before(c.echoAt) {
 		return c.echoAt
 	}
-	if c.echo != nil && c.active && c.hasEndpoint() && c.set.Waiting() < maxBatch {
-		batch := c.set.Batch()
-		i := batch.Add(c.endpoint())
-		batch.Packets[i].Data = append(batch.Packets[i].Data, c.echo...)
+	for _, echo := range c.echoes {
+		if c.hasEndpoint() && c.set.Waiting() < maxBatch {
+			batch := c.set.Batch()
+			i := batch.Add(c.endpoint())
+			batch.Packets[i].Data = append(batch.Packets[i].Data, echo...)
+		}
 	}
-	c.echo, c.echoAt = nil, time.Time{}
+	c.echoes, c.echoAt = nil, time.Time{}
 	return time.Time{}
 }
 

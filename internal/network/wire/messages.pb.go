@@ -1006,7 +1006,9 @@ type Probe struct {
 	// For how many whole seconds the sender's oldest read has waited. A voter that is behind serves the longest waits first.
 	WaitedS uint32 `protobuf:"varint,7,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`
 	// From a device with no copy, whose outline is due to be renewed: as known in Outline.
-	Outline       []byte `protobuf:"bytes,8,opt,name=outline,proto3" json:"outline,omitempty"`
+	Outline []byte `protobuf:"bytes,8,opt,name=outline,proto3" json:"outline,omitempty"`
+	// More voters than a majority are being asked, so the device can do without one follower's answer.
+	Wide          bool `protobuf:"varint,20,opt,name=wide,proto3" json:"wide,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1095,6 +1097,13 @@ func (x *Probe) GetOutline() []byte {
 		return x.Outline
 	}
 	return nil
+}
+
+func (x *Probe) GetWide() bool {
+	if x != nil {
+		return x.Wide
+	}
+	return false
 }
 
 // Busy answers a Probe that the voter's node has had no time for. It says nothing of the strand.
@@ -5339,7 +5348,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x0eadopted_tenure\x18\v \x01(\x06R\radoptedTenure\"A\n" +
 	"\tSignature\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\fR\x06device\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x96\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xaa\x02\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12/\n" +
@@ -5348,7 +5357,8 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\areading\x18\x05 \x01(\bR\areading\x12\x18\n" +
 	"\awriting\x18\x06 \x01(\bR\awriting\x12\x19\n" +
 	"\bwaited_s\x18\a \x01(\rR\awaitedS\x12\x18\n" +
-	"\aoutline\x18\b \x01(\fR\aoutline\"1\n" +
+	"\aoutline\x18\b \x01(\fR\aoutline\x12\x12\n" +
+	"\x04wide\x18\x14 \x01(\bR\x04wide\"1\n" +
 	"\x04Need\x12\v\n" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +

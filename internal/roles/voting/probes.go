@@ -164,7 +164,7 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 	deadline := time.Now().Add(courier.ProbeLife)
 	send := func() {
 		s.Transmit(to, &wire.Envelope{Body: &wire.Envelope_Standing{Standing: standing}}, link.Message{
-			Lane: link.Urgent, Reply: true, Spare: !standing.GetLeading() && len(s.Courier.Voters().GetDevices()) > 2,
+			Lane: link.Urgent, Reply: true, Spare: !standing.GetLeading() && a.probe.GetWide(),
 			Deadline: deadline, Key: binary.BigEndian.Uint64(s.ID[:]) | 1, // a newer answer replaces an older one
 		})
 	}
