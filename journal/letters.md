@@ -50,7 +50,9 @@ On the virtual clock a suspended phone's payment is 4 packets and 1.5 kB on its 
 
 | p99, ms | Direct | Queued, until its verdict |
 |---|---|---|
-COLD
+| `broadband` | 169, 168, 172 | 108, 113, 108 |
+| `lte`, as first built | 265, **376, 383** | 155, 158, 161 |
+| `lte`, once a needed follower's answer had its echo | 266, 269, 268 | 161, 161, 170 |
 
 One run with data on the busy shared disk gave 177 and 148 on `broadband`. A queued write waits for the phone's own syncs.
 
@@ -73,6 +75,7 @@ A model that had not written the protocol attacked it before it had landed.
 - **A feed was sent twice.** A phone now proves its address only when it stays, so the relay held the feed's large packets, and let a small later one pass. The session took the first for lost, which cost 1.6 kB. Held frames now keep their channel's order.
 - **A lost challenge stalled a large reply for 4 s,** since letters drew no other. Once a relay has challenged, every packet draws one again.
 - **Alternating between two relays was too few.** A test with three dead relays of four failed once. A visit now prefers a relay that it has heard, and then one that it has not tried. The test has passed since, but we never saw it fail twice, so that cause is a guess.
+- **A follower's answer had no echo,** since the third voter's was to stand in. But a phone that has only slept asks just two, so one payment in a hundred waited for a repeat. A probe now says whether it is wide.
 - **A browser opened two WebSockets,** since the first took longer than a repeat.
 - **Writes went ahead to a removed only voter,** which `TestAFormerOnlyVoterCannotConfirmItsOwnRecovery` forbids. That is the price of the hint, but such a voter is usually a person's device. So only a leader of three or more gets writes ahead, and the test is unchanged. A removed host can still read one.
 - Before that limit, seed 114 of `TestTwoRecoveriesAndTheirChoicesEndInOneHistory` failed 5 runs of 20. A write had committed in a history that then lost, and the admins' choices went on being refused for want of `--readmit`. We took that for the test's choices meeting another order of events, and did not prove it.
