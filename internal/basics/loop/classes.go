@@ -23,7 +23,7 @@ const (
 	Queries
 	// Copies serves devices that are catching up.
 	Copies
-	// Checkpoints saves pages.
+	// Checkpoints begins to save pages.
 	Checkpoints
 
 	classCount = iota

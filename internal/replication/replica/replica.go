@@ -152,7 +152,7 @@ func Open(o Options) (*Replica, error) {
 		own.Close() // so that it parks no goroutine
 		r.NewTask = own.NewTask
 	}
-	r.restTimer = r.NewTask(r.upkeep.Kick)
+	r.restTimer = r.NewTask(r.upkeep.Kick).In(loop.Checkpoints) // one that is due for its size waits for nothing
 	if r.Waiting == nil {
 		r.Waiting = func() {}
 	}
