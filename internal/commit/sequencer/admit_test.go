@@ -153,33 +153,3 @@ func TestChangesOfMembersThatWaitTurnNoPaymentAway(t *testing.T) {
 		})
 	}
 }
-
-func TestALineForTheProcessorTurnsPayersAwayOnceItHasStood(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		var lag time.Duration
-		intake := &Intake{Lag: func() time.Duration { return lag }}
-		for range 2 * leastIntake {
-			intake.enter()
-		}
-		crowdedAfter := func(span time.Duration) bool { // while strands are served far faster than they pile up
-			for range span / time.Millisecond {
-				time.Sleep(time.Millisecond)
-				intake.leave()
-				intake.enter()
-			}
-			return intake.Crowded()
-		}
-		if lag = timing.QueueTarget; crowdedAfter(2 * burstFor) {
-			t.Error("a short line was taken for a crowd")
-		}
-		if lag = timing.QueueTarget * 5 / 4; crowdedAfter(burstFor / 2) {
-			t.Error("a stall was taken for a crowd")
-		}
-		if !crowdedAfter(burstFor) || intake.overflows() {
-			t.Error("a standing line must turn probes away, and leave room for the payments that were let in")
-		}
-		if lag = 0; intake.Crowded() {
-			t.Error("the line has gone, and payers are still turned away")
-		}
-	})
-}

@@ -24,13 +24,8 @@ const (
 // Changes of the roster don't count. They are never turned away, and a pool makes dozens at once, so after any short stall
 // the payments would be refused in their place.
 //
-// A line for the processor is measured directly, and kept shorter: it is no use to a core to have more waiting than it needs.
-//
 // The zero value is ready. It is safe for concurrent use.
 type Intake struct {
-	// Lag, if set before the first use, is how long the next strand has waited for a core.
-	Lag func() time.Duration
-
 	mu      sync.Mutex
 	waiting int
 	// served counts the waits that have ended, each of which fades in timing.BurstWait. It is as of servedAt.
@@ -70,24 +65,17 @@ func (in *Intake) exceeds(margin float64) bool {
 		return false
 	}
 	in.crowdAt = now
-	return in.load() > margin
+	return float64(in.waiting) > margin*in.room()
 }
 
-// load is over 1 if there are too many.
-func (in *Intake) load() float64 {
-	load := float64(in.waiting) / max(in.served, leastIntake)
-	if in.Lag != nil && in.waiting > leastIntake {
-		load = max(load, float64(in.Lag())/float64(timing.QueueTarget))
-	}
-	return load
-}
+func (in *Intake) room() float64 { return max(in.served, leastIntake) }
 
 func (in *Intake) isFull(now time.Time) bool {
 	if in.servedAt.IsZero() {
 		in.servedAt = now
 	}
 	in.served, in.servedAt = in.served*math.Exp(-float64(now.Sub(in.servedAt))/float64(timing.BurstWait)), now
-	if in.load() <= 1 {
+	if float64(in.waiting) <= in.room() {
 		in.fullSince = time.Time{}
 	} else if in.fullSince.IsZero() {
 		in.fullSince = now

@@ -231,7 +231,6 @@ func (n *Node) start() (err error) {
 	context.AfterFunc(n.ctx, d.MonitorVitals(&d.Device, func(work func()) { n.spawn(work) }))
 	d.Pool.RunLiveQueriesIn(func(ctx context.Context) (func(), error) { return d.Network.Loop().Turn(ctx, loop.Queries) })
 	d.Syncs = voting.NewSyncs(d.Network.Loop(), d.Disk)
-	d.Intake.Lag = func() time.Duration { return d.Network.Loop().LagOf(loop.Payments) }
 	d.Waits = waits.NewRecorder(n.config.Metrics, d.Self, d.Disk.LogSyncTook)
 	d.Frames = voting.NewFrames(d.Network, d.Witness)
 	d.OldSeats = map[uint64]bool{}

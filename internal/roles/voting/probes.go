@@ -32,7 +32,7 @@ type asker struct {
 // ReceiveProbe answers a probe from a device on the given history, and readies the group for what that device needs.
 func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
 	a := asker{from: from, probe: p, history: history}
-	a.turnedAway = p.GetWriting() && p.GetNeed() == wire.Probe_EXPECTANT && s.sequencer.Load() != nil && s.shared.Intake.Crowded()
+	a.turnedAway = p.GetWriting() && p.GetNeed() == wire.Probe_EXPECTANT && s.sequencer.Load() != nil && s.shared.intake.Crowded()
 	if v := s.voter.Load(); v != nil && p.GetNeed() != wire.Probe_CURIOUS && !a.turnedAway {
 		switch {
 		case p.GetNeed() == wire.Probe_INSISTENT:

@@ -29,7 +29,7 @@ type Shared struct {
 	// Memory and WakeUp are as in [sequencer.Options].
 	Memory int64
 	WakeUp func(ids.Strand, roster.PushAddress)
-	Intake sequencer.Intake
+	intake sequencer.Intake
 	// Liveness judges the other storage nodes, and elections paces this one's candidacies.
 	Liveness  *consensus.Liveness
 	elections consensus.Elections

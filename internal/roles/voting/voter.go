@@ -151,7 +151,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		v.ledTerm, v.ledSince = t.Term, v.Replica.State().Position
 	}
 	q := sequencer.New(sequencer.Options{
-		Strand: v.ID, Level: v.Device.Level, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores, Memory: v.shared.Memory, Intake: &v.shared.Intake,
+		Strand: v.ID, Level: v.Device.Level, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores, Memory: v.shared.Memory, Intake: &v.shared.intake,
 		Self:        v.Device.Self,
 		Waits:       v.shared.Waits,
 		Panicked:    v.Panicked,
