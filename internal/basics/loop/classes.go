@@ -120,7 +120,7 @@ func (l *Loop) Turn(ctx context.Context, c Class) (done func(), err error) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		now := l.now()
-		if !t.closed && !t.kicked {
+		if !t.closed && !t.kicked.Load() {
 			l.finish(t, now)
 		}
 		t.closed = true // one that is still in line is skipped

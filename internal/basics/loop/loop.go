@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/observe"
@@ -39,6 +40,8 @@ type Loop struct {
 	// born is what all the durations below are counted from.
 	born  time.Time
 	owner Owner
+	// staffedAt is when a kick or a timer last looked at the runners.
+	staffedAt atomic.Int64
 
 	mu sync.Mutex
 	// While any task may begin, runners is not empty.
@@ -64,6 +67,8 @@ type runner struct {
 	task     *Task
 	began    time.Duration
 	attached bool
+	// returned says that it only waits for the lock. Another runner in its place would lengthen that line.
+	returned atomic.Bool
 	// wake is closed to end a parked runner.
 	wake chan struct{}
 }
@@ -96,6 +101,7 @@ func (l *Loop) now() time.Duration { return time.Since(l.born) }
 
 // staff makes sure that a runner is getting on with whatever waits.
 func (l *Loop) staff(now time.Duration) {
+	l.staffedAt.Store(int64(now))
 	stuck := now-l.oldestStep >= patience && l.detachStuck(now)
 	if len(l.runners) > 0 {
 		l.reinforce(now)
@@ -135,7 +141,7 @@ func (l *Loop) awaitSpareCore(now time.Duration) {
 func (l *Loop) detachStuck(now time.Duration) (found bool) {
 	l.oldestStep = now
 	return l.detachIf(func(r *runner) bool {
-		stuck := now-r.began >= patience
+		stuck := now-r.began >= patience && !r.returned.Load()
 		if !stuck {
 			l.oldestStep = min(l.oldestStep, r.began)
 		} else {
@@ -213,7 +219,7 @@ func (l *Loop) step(r *runner) (cutsTurnShort bool) {
 		l.awaitSpareCore(now)
 		return false
 	}
-	if t.kicked = false; t.granted != nil {
+	if t.kicked.Store(false); t.granted != nil {
 		if !t.closed {
 			l.begin(t, now)
 			close(t.granted)
@@ -231,12 +237,14 @@ func (l *Loop) step(r *runner) (cutsTurnShort bool) {
 	if !t.owner.Frozen.Load() {
 		observe.Step(t.run, t.owner.Strand, waited, func() { task.Report(t.owner.Panicked, t.run) })
 	}
+	r.returned.Store(true)
 	l.mu.Lock()
+	r.returned.Store(false)
 
 	now = l.now()
 	l.finish(t, now)
 	t.runner, r.task = nil, nil
-	if t.kicked {
+	if t.kicked.Load() {
 		t.queue.push(t, now)
 	} else if t.closed {
 		l.ended.Broadcast()

@@ -203,3 +203,16 @@ func BenchmarkACrowdBehindAStuckStep(b *testing.B) {
 		ran.Wait()
 	}
 }
+
+// BenchmarkRepeatedKicks is what each message that a busy node sends does to the task that writes packets.
+func BenchmarkRepeatedKicks(b *testing.B) {
+	l := New()
+	defer l.Close()
+	writer := l.NewLastFlush(func() { time.Sleep(time.Millisecond) })
+	defer writer.Close()
+	b.RunParallel(func(kicks *testing.PB) {
+		for kicks.Next() {
+			writer.Kick()
+		}
+	})
+}

@@ -20,7 +20,8 @@ type Task struct {
 	granted chan struct{}
 
 	// The rest is guarded by the loop's lock. The task is in its queue exactly if it is kicked and has no runner.
-	kicked, closed  bool
+	kicked          atomic.Bool // may be read without it
+	closed          bool
 	runner          *runner
 	next            *Task
 	kickedAt, began time.Duration
@@ -66,19 +67,22 @@ func (l *Loop) NewLastFlush(run func()) *Task {
 // Kick asks for a run. Kicks that come before it has begun share it. A task that has more to do kicks itself and returns,
 // which gives the others their turn.
 func (t *Task) Kick() {
-	l := t.loop
+	// Most kicks of a busy node are repeats. Those need the lock only now and then, to look for steps that are stuck.
+	l, now := t.loop, t.loop.now()
+	if t.kicked.Load() && now-time.Duration(l.staffedAt.Load()) < patience/4 {
+		return
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now := l.now()
 	t.kick(now)
 	l.staff(now)
 }
 
 func (t *Task) kick(now time.Duration) {
-	if t.kicked || t.closed {
+	if t.kicked.Load() || t.closed {
 		return
 	}
-	t.kicked = true
+	t.kicked.Store(true)
 	if t.runner == nil {
 		t.queue.push(t, now)
 	}
@@ -141,7 +145,7 @@ func (t *Task) Close() {
 	t.closed = true
 	t.cancel()
 	if urgent := &l.classes[Consensus].queue; t.class != Consensus { // anything may be waiting for the caller
-		if now := l.now(); t.kicked && t.runner == nil {
+		if now := l.now(); t.kicked.Load() && t.runner == nil {
 			t.queue.remove(t)
 			t.class = Consensus
 			urgent.push(t, now)
@@ -149,7 +153,7 @@ func (t *Task) Close() {
 		}
 		t.queue = urgent
 	}
-	for t.kicked || t.runner != nil {
+	for t.kicked.Load() || t.runner != nil {
 		l.ended.Wait()
 	}
 }
