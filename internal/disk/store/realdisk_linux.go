@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"runtime"
 	"syscall"
 	_ "unsafe" // for linkname
 
@@ -14,7 +15,7 @@ import (
 )
 
 // Go lets a thread keep its processor during a system call, until the runtime's monitor has seen the same call twice. In a busy
-// process that takes 10 to 20 ms, so a host would lose a core for the whole of most syncs. These hand the processor over first.
+// process that takes 10 to 20 ms, so a host with one core would stand still for most of its syncs. These hand the processor over first.
 
 var realDisk vfs.FS = yieldingFS{vfs.Default}
 
@@ -67,6 +68,9 @@ func yielding(file vfs.File, err error) (vfs.File, error) {
 type yieldingFile struct{ vfs.File }
 
 func (f yieldingFile) SyncData() error {
+	if runtime.GOMAXPROCS(0) > 1 {
+		return f.File.SyncData()
+	}
 	if errno := syncWithoutProcessor(f.Fd()); errno != 0 {
 		return errno
 	}
