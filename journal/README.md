@@ -175,6 +175,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [What a payment into a quiet strand costs the servers](quiet-payments.md)
 - [The servers' cost of a payment, a second time](servers-cost.md)
 - [All of a node's strands on one loop](loop.md)
+- [One budget for a host](budget.md)
 - [Following a host's bottleneck](host-cost.md)
 - [A Raft of our own](own-raft.md)
 - [Dormant strands](dormant-strands.md)
