@@ -92,3 +92,5 @@ The list is the node's and not the tenure's, since an idle strand is closed long
 
 - A source that was reopened never fed its subscribers, since "no time" had come to mean "never" where it had meant "now". `TestADormantStrandKeepsItsSubscribers` found it.
 - Closing a strand waited for its feed's last step, and so for spare time, while payments waited for the strand. A task that is being closed now goes first.
+
+**Open:** `TestALeaderWithASlowLinkSoonCostsPaymentsNothing/30_kB_a_second` sometimes has a p99 of 5 s, with no change of leader. That was 1 run of 195 before the change to kicks, and 2 of 140 after it. Both builds have the classes, and we didn't find the cause.
