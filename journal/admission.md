@@ -37,7 +37,25 @@ A prototype had shown that credit works, and left holes. These are the changes f
 | Taking a refusal for "busy" only at the next repeat | That left gaps, in which couriers took the voters for lost and looked them up. The records took a fifth of the thin links. Noting it at once raised goodput from 41 to 63 |
 | "Slow" from a pressed relay, too | 55 against 43, and 5 packets against 7.5 |
 | A link's wait counted once or four times, not twice; a lower least rate | 36 to 55. None was clearly better |
-| A relay that tells hosts how long voters' frames queue; the wait to fellow voters | Not built. The prototype could show no gain from the first |
+| A relay that tells hosts how long voters' frames queue | Not built. One crawling relay would press every host |
+
+## Real processes
+
+This is CI's pulse: three relays of 1 Mbit/s, three hosts, and 120 payments a second for 10 s from payers who try three times. It is scaled down, on four cores of a shared machine, mostly four runs at a time. Each figure is one run, and each row includes those above it unless it says otherwise.
+
+| | Goodput | Answered | Answered in the next 5 s | TCP connections |
+|---|--:|--:|--:|--:|
+| Letters, and no admission | 12 | 22% | 8% | 489 |
+| Admission as the model left it | 31 | 52% | 87% | 54 |
+| The wait to fellow hosts, with a least rate of 10 (19 without that wait) | 39 | 60% | 85% | 156 |
+| A link's least pace by its cap: 0.9 a second, not 5 | 54 | 68% | 91% | 61 |
+| One other relay first (28 without the wait to fellows) | 57 | 73% | 96% | 30 |
+| The link's wait trebled, and a refusal for 1 s and never 2 | 65, 74 | 76%, 80% | 96%, 100% | 16, 4 |
+| Variants with the whole wait to fellows, not half | 34, 51, 67 | 60 to 77% | 85 to 100% | 20 to 97 |
+
+The model had hidden that a late visit goes on asking for 6 s, so that five newcomers a second were too many for a relay whose voters left them a seventh of its link.
+Runs differ by more than most of these steps. By reading, that depends on how many pairs of voters share one relay, which their random keys decide. So the last four rows are weak evidence one by one, and CI can't yet demand 99%.
+Tallyfield, `gray` and the slices were not run for this entry.
 
 ## What a reader broke
 
@@ -46,7 +64,7 @@ A prototype had shown that credit works, and left holes. These are the changes f
 | Load that passes no gate drives the pace to its least, for honest phones | Each 32 live packets that a host reads earn a turn, and strangers' handshakes don't count in the wait. `TestWorkThatTakesNoTurnLeavesAShare`. The socket has no fair queue, so a flood still makes admitted visits late |
 | A stall zeroes the recent rate | An interval in which the host stood still counts as one of 100 ms. `TestAStallIsNotTakenForALackOfCapacity`. See also [below](#a-stall) |
 | A transaction as a first ask, and a server as one visitor | See above. `TestAVisitIsAdmittedOrRefusedWhole` |
-| Moving on after 2 s could start searches | It takes the next of three likely relays, with no ping. `TestALyingRelayHoldsADeviceUpOnlyBriefly` counts the packets |
+| Moving on could start searches | It takes the next of three likely relays, with no ping. `TestALyingRelayHoldsADeviceUpOnlyBriefly` counts the packets |
 | "Wait" must not hold acknowledgements or voters | `TestADeviceThatWaitsStillAcknowledges`. A phone's own requests for a copy do wait, for 2 s at most |
 | The voters that a host names must expire | They last 10 to 20 minutes |
 
@@ -64,7 +82,7 @@ The model's three hosts were stalled for 2 s at the usual load. They never recov
 | Both | 1.1 s | 8 s |
 
 Patience that also took away the voters' least window halved the goodput at twice the load, so it leaves that alone.
-The target is 5 s, so that is a miss. What is left is the repeats of visitors who got in before the host had noticed. The model charges 2.6 ms for each, where a real host spends microseconds.
+The target is 5 s, so that is a miss, which `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` expects. Its other limits were set by these runs. What is left is the repeats of visitors who got in before the host had noticed. The model charges 2.6 ms for each, where a real host spends microseconds.
 
 ## What it replaced
 

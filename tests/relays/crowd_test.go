@@ -3,11 +3,13 @@
 package relays_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/lab/packetnet"
+	"github.com/strandline/strandline/tests/internal/testkit"
 )
 
 // With twelve relays a host's packets come singly, and it can read about 130 payments' worth a second.
@@ -17,26 +19,41 @@ func TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) })
 		const usual, down = 100, 4 * time.Second
 		p := newPaydayOf(t, 12, 0, 25)
+		var stalledUntil atomic.Int64
+		stall := func(now time.Time) time.Duration { return max(time.Unix(0, stalledUntil.Load()).Sub(now), 0) }
 		for _, ip := range p.hostIPs {
-			p.packets.SetLink(ip, packetnet.Link{Delay: 5 * time.Millisecond, PacketCost: 2600 * time.Microsecond})
+			p.packets.SetLink(ip, packetnet.Link{Delay: 5 * time.Millisecond, PacketCost: 2600 * time.Microsecond, Wander: stall})
 		}
 		shares := map[string]func() float64{"at first": p.offer(usual, 3*time.Second)}
-		recovers := func(from string, within time.Duration) {
-			p.offer(usual, within)
+		recovers := func(from string) {
+			p.offer(usual, 5*time.Second)
 			shares["after "+from] = p.offer(usual, 2*time.Second)
 		}
 
 		p.offer(2*usual, 3*time.Second)
 		crowd := p.offer(2*usual, 5*time.Second)
-		recovers("twice the load", 5*time.Second)
+		recovers("twice the load")
 
 		p.paying.Go(func() { p.restart[0](down) })
 		p.offer(usual, down)
-		recovers("a restart", 5*time.Second)
+		recovers("a restart")
+
+		stalledUntil.Store(time.Now().Add(2 * time.Second).UnixNano())
+		p.offer(usual, 2*time.Second)
+		p.offer(usual, 5*time.Second)
+		soon := p.offer(usual, 2*time.Second)
+		p.offer(usual, 13*time.Second)
+		later := p.offer(usual, 2*time.Second)
 
 		p.paying.Wait()
 		if t.Logf("%.2f of the crowd paid within a second", crowd()); crowd() < 0.4 || crowd() > 0.9 {
 			t.Error("the crowd must be too large, and most of the usual number must pay")
+		}
+		// The first part is expected to fail: the repeats of those who got in before the hosts had noticed hold them up.
+		if t.Logf("%.2f paid within a second 5 s after a stall, and %.2f after 20 s", soon(), later()); soon() >= 0.8 {
+			t.Error(testkit.FaultIsGone)
+		} else if later() < 0.5 {
+			t.Error("the stall has started a collapse")
 		}
 		for when, share := range shares {
 			if t.Logf("%.2f paid within a second %s", share(), when); share() < 0.8 {

@@ -18,8 +18,8 @@ const (
 	headroom = 0.3
 	// memory is how far back the recent rate goes.
 	memory = 2 * time.Second
-	// The recent rate counts as leastRate a second at least, and the pace as leastPace.
-	leastRate, leastPace = 30, 5
+	// The recent rate counts as so many times the least pace at least, or a crowd after a quiet spell would be let in too slowly.
+	leastRate = 6
 	// The pressure ends once the pace has grown to so many times the recent rate, with no wait.
 	relieved = 4
 	// burst is how long a turn that nobody takes is kept.
@@ -27,8 +27,11 @@ const (
 	mostEarned = 4
 )
 
-// Pace holds nobody back until a wait stands. The zero value is ready.
+// Pace holds nobody back until a wait stands.
 type Pace struct {
+	// Least is how many turns a second there are, whatever the wait.
+	Least float64
+
 	// rate is how many turns have lately been taken a second. The pace is a multiple of it, by boost, or unlimited if that is 0.
 	rate, boost float64
 	// calm counts the intervals in a row with next to no wait.
@@ -59,7 +62,7 @@ func (p *Pace) Observe(now time.Time, wait time.Duration) {
 		p.steer(min(length, time.Minute))
 		p.least, p.began, p.taken = wait, now, 0
 	}
-	pace := max(max(p.rate, leastRate)*p.boost*(1+headroom*float64(Target-wait)/float64(Target)), leastPace)
+	pace := max(max(p.rate, leastRate*p.Least)*p.boost*(1+headroom*float64(Target-wait)/float64(Target)), p.Least)
 	p.turns = min(p.turns+pace*gap.Seconds(), 2+pace*burst.Seconds())
 }
 

@@ -41,7 +41,7 @@ func (s *server) run(perSecond float64, while time.Duration) (rate float64, wors
 }
 
 func newServer(capacity float64) *server {
-	s := &server{now: time.Unix(1e9, 0), capacity: capacity}
+	s := &server{Pace: Pace{Least: 5}, now: time.Unix(1e9, 0), capacity: capacity}
 	s.run(capacity*0.7, 5*time.Second)
 	return s
 }

@@ -98,6 +98,7 @@ type Mesh struct {
 	budget    session.Budget
 	schedule  schedule
 	calls     handshakes
+	fellows   fellows
 	records   records
 	counts    counts
 	own       ownAddresses

@@ -163,6 +163,7 @@ func (c *circuit) receive(now time.Time, from route, packet []byte) {
 		p.bulkBytes += int64(len(packet))
 	}
 	if a.Acknowledged {
+		p.mesh.fellows.note(c)
 		p.mesh.relays.Retries.Earn()
 		p.mesh.relays.LateRetries.Earn()
 	}

@@ -18,6 +18,8 @@ type restraint struct {
 	since time.Time
 	// Nothing is to be sent before waitUntil, and little repeated before slowUntil.
 	waitUntil, slowUntil time.Time
+	// detoured says that the device has left a relay that made it wait.
+	detoured bool
 	// held says that messages are being kept back, as they last were at heldAt.
 	held   bool
 	heldAt time.Time
@@ -128,6 +130,12 @@ func (p *peer) heldUntil(now time.Time) (until time.Time, instead *relayconn.Con
 	if !ok {
 		return until, nil
 	}
+	if !p.restraint.detoured && now.Before(at.BusyUntil()) { // only this relay may be full
+		if instead = p.relayAfter(now, at); instead != nil {
+			p.noteBusy(now.Add(timing.RelayWord))
+			return until, instead
+		}
+	}
 	if !now.Before(limit) {
 		if instead = p.relayAfter(now, at); instead != nil {
 			return until, instead
@@ -170,6 +178,7 @@ func (p *peer) restrain(now time.Time) bool {
 		}
 		p.mesh.schedule.at(p, until)
 	case instead != nil:
+		r.detoured = true
 		c.Reached(now)
 		c.setRoute(now, route{relay: instead}, true)
 	case wasHeld:
@@ -183,6 +192,7 @@ func (p *peer) restrain(now time.Time) bool {
 func (p *peer) restrainVisit(now time.Time) bool {
 	until, instead := p.heldUntil(now)
 	if instead != nil {
+		p.restraint.detoured = true
 		p.visit.at, p.restraint.by, p.restraint.since, p.restraint.waitUntil = instead, instead, now, time.Time{}
 	}
 	p.visit.restsUntil = until

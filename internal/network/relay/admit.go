@@ -135,15 +135,11 @@ func (t *turn) welcome(h *openedHello, up hop.Up, p *datagram.Packet) {
 }
 
 func (t *turn) refuse(p *datagram.Packet, conn hop.ConnID, reason hop.Reason) {
-	t.refuseFor(p, conn, reason, 1)
-}
-
-func (t *turn) refuseFor(p *datagram.Packet, conn hop.ConnID, reason hop.Reason, seconds uint8) {
 	t.metrics.refusals[reason].Inc()
 	t.shaper.charge(t.now, hop.RefusalSize+datagram.Overhead)
 	i := t.batch.Add(p.Peer)
 	t.owners = append(t.owners, nil)
-	t.batch.Packets[i].Data = hop.Refusal{Reason: reason, RetrySeconds: seconds, Counter: hop.CounterOf(p.Data)}.Append(t.batch.Packets[i].Data, conn)
+	t.batch.Packets[i].Data = hop.Refusal{Reason: reason, RetrySeconds: 1, Counter: hop.CounterOf(p.Data)}.Append(t.batch.Packets[i].Data, conn)
 }
 
 // refuseOtherVersion answers any later version. The first, which was QUIC, couldn't read an answer, so it is only counted.

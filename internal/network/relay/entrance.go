@@ -13,8 +13,13 @@ import (
 // A relay with a cap lets devices in no faster than its link can serve them. Otherwise each would lose some packets, take the
 // relay for dead, and try TCP and other relays as well, until nobody paid. See docs/formats/visits.md.
 
-// streamBytes is about what TCP and TLS send before the first packet.
-const streamBytes = 3000
+const (
+	// streamBytes is about what TCP and TLS send before the first packet.
+	streamBytes = 3000
+	// However full it is, the relay lets one device in for so many bytes of its cap. A visit that is late costs ten times as
+	// much as one in time, and voters may leave visitors a seventh of the link.
+	bytesPerLeastTurn = 128 << 10
+)
 
 var errNoRoom = errors.New("the relay's link is full")
 
@@ -25,14 +30,14 @@ type entrant struct {
 }
 
 // crowdWait is what the link's pace goes by. A flow counts only for what is served before a newcomer's second turn, so a few
-// heavy ones shut nobody out. The sum is doubled, since these queues drop frames before they are long.
+// heavy ones shut nobody out. The sum is trebled, since voters go first, and these queues drop frames before they are long.
 func (s *shaper) crowdWait() time.Duration {
 	bytes := -min(s.credit, 0)
 	for class := range hop.Live + 1 {
 		c := &s.classes[class]
 		bytes += float64(min(c.bytes, (len(c.fresh)+len(c.old))*quantum))
 	}
-	return time.Duration(2 * bytes / s.rate * float64(time.Second))
+	return time.Duration(3 * bytes / s.rate * float64(time.Second))
 }
 
 func (s *shaper) isPressed() bool {
@@ -54,10 +59,10 @@ func (s *shaper) takeTurn(now time.Time, yields bool) bool {
 	return s.pace.Take()
 }
 
-// admits decides on a packet. If it refuses, it says for how many seconds, or 0 if it has just said that.
-func (s *shaper) admits(now time.Time, g *guest, frames []byte) (ok bool, seconds uint8) {
+// admits decides on a packet. If it refuses, it reports whether to say so, which it does once for a flight.
+func (s *shaper) admits(now time.Time, g *guest, frames []byte) (ok, tell bool) {
 	if s == nil || g.storage.Load() {
-		return true, 0
+		return true, false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -66,7 +71,7 @@ func (s *shaper) admits(now time.Time, g *guest, frames []byte) (ok bool, second
 	for f := range hop.Frames(frames) {
 		if f.SaysStorage() {
 			g.enteredAt = now
-			return true, 0
+			return true, false
 		}
 		if f.IsAsk() {
 			asks, yields = true, yields || f.Yields()
@@ -74,20 +79,18 @@ func (s *shaper) admits(now time.Time, g *guest, frames []byte) (ok bool, second
 	}
 	switch {
 	case !asks:
-		return true, 0
+		return true, false
 	case now.Sub(g.enteredAt).Abs() < timing.Visit:
 		g.enteredAt = now
-		return true, 0
+		return true, false
 	case barredFor < timing.PingGap: // the packets of one flight fare alike
-		return false, 0
+		return false, false
 	case s.takeTurn(now, yields):
 		g.enteredAt = now
-		return true, 0
+		return true, false
 	}
-	if g.barredAt = now; yields {
-		return false, 2
-	}
-	return false, 1
+	g.barredAt = now
+	return false, true
 }
 
 // admitStream precedes a TLS handshake.

@@ -136,9 +136,9 @@ func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool
 	if hop.IsFull(p.Data) {
 		g.fullReceived.Add(1)
 	}
-	if ok, seconds := t.shaper.admits(t.now, g, frames); !ok {
-		if seconds > 0 {
-			t.refuseFor(p, g.id, hop.Busy, seconds)
+	if ok, tell := t.shaper.admits(t.now, g, frames); !ok {
+		if tell {
+			t.refuse(p, g.id, hop.Busy)
 		}
 		return false
 	}

@@ -65,7 +65,7 @@ type classQueue struct {
 }
 
 func newShaper(rate int64, dropped func(hop.Class)) *shaper {
-	return &shaper{rate: float64(rate), dropped: dropped, wake: make(chan struct{}, 1), creditAt: time.Now()}
+	return &shaper{rate: float64(rate), dropped: dropped, wake: make(chan struct{}, 1), creditAt: time.Now(), pace: pace.Pace{Least: float64(rate) / bytesPerLeastTurn}}
 }
 
 // wireSize assumes that a frame travels alone, so the cap errs on the safe side.

@@ -20,6 +20,8 @@ const (
 	leastWindow, mostWindow = 2, 8
 	// packetsPerTurn is several times what one visit brings, or visitors would earn their own turns.
 	packetsPerTurn = 32
+	// leastPace is how many visitors a host takes a second, whatever its wait.
+	leastPace = 5
 	// pullGap is how often places are given back while some are owed.
 	pullGap = 5 * timing.Granularity
 )

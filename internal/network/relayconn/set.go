@@ -14,6 +14,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/noisekey"
+	"github.com/strandline/strandline/internal/basics/pace"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/datagram"
 	"github.com/strandline/strandline/internal/network/hop"
@@ -97,7 +98,7 @@ type Set struct {
 func NewSet(o Options) *Set {
 	return &Set{
 		Options: o, began: time.Now(), conns: map[ids.Device]*Conn{}, byID: map[uint32]*Conn{},
-		keepalive: timing.Keepalive, phase: rand.Float64(), lookUpIPs: lookUpRoutable,
+		keepalive: timing.Keepalive, phase: rand.Float64(), lookUpIPs: lookUpRoutable, pulling: pulling{pace: pace.Pace{Least: leastPace}},
 	}
 }
 
