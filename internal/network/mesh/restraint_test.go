@@ -127,3 +127,33 @@ func TestASearchEndsOnceNobodyWaits(t *testing.T) {
 		})
 	}
 }
+
+func TestADeviceThatAFullRelayRefusesTriesOneOtherAndThenWaits(t *testing.T) {
+	for name, allFull := range map[string]bool{"one is full": false, "all are": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				v, world := newVisited(t), worldOf(t)
+				var asks atomic.Int64
+				world.SetFilter(func(from, to netip.AddrPort, packet []byte) bool {
+					if from.Addr().String() != ownHost || !allFull && to.String() != v.inUse.address.HostPort {
+						return true
+					}
+					if len(packet) > 500 {
+						asks.Add(1)
+					}
+					up, _ := hop.ParseUp(packet)
+					go world.Inject(to, from, hop.Refusal{Reason: hop.Busy, RetrySeconds: 1, Counter: up.Counter}.Append(nil, up.Conn))
+					return false
+				})
+				v.phone.Send(v.host.id, link.Message{Lane: link.Urgent, Data: make([]byte, 500)})
+				if time.Sleep(450 * time.Millisecond); (len(v.host.inbox) == 0) != allFull {
+					t.Errorf("%d messages have arrived", len(v.host.inbox))
+				}
+				time.Sleep(timing.Search)
+				if busy := v.phone.BusyUntil(v.host.id).After(time.Now()); allFull && (!busy || asks.Load() > 12) {
+					t.Errorf("it asked %d times, and busy = %v", asks.Load(), busy)
+				}
+			})
+		})
+	}
+}
