@@ -55,6 +55,9 @@ This is CI's pulse: three relays of 1 Mbit/s, three hosts, and 120 payments a se
 
 The model had hidden that a late visit goes on asking for 6 s, so that five newcomers a second were too many for a relay whose voters left them a seventh of its link.
 Runs differ by more than most of these steps. By reading, that depends on how many pairs of voters share one relay, which their random keys decide. So the last four rows are weak evidence one by one, and CI can't yet demand 99%.
+The build that was kept gave 57, 70%, 99% and 32 in one more run.
+
+`overload --bottlenecks link` ran once for each build, both at once on those cores, and was stopped in its audit. With admission it found a capacity of about 1,500 against 1,800, goodput at ten times that of 18% against 4%, and recovery in 4.5 s against 15. The lower capacity may be the shared cores' doing, and wants a quiet run.
 Tallyfield, `gray` and the slices were not run for this entry.
 
 ## What a reader broke
