@@ -126,3 +126,21 @@ func TestMigrationsGiveSelectButOnlyAnAdminsConfines(t *testing.T) {
 	n.Shows(eve, "SELECT count(*) FROM notes", "[[0]]")
 	n.Is(errOf(eve.Query(n.Ctx, strandline.SQL("SELECT * FROM rich"))), strandline.ErrForbidden)
 }
+
+// A slow migration gets its verdict on trial, and a migration's own checks are written for an admin's eyes.
+func TestNoFailureOfAMigrationShowsAConfinedMemberAValue(t *testing.T) {
+	for name, sql := range map[string]string{
+		"slow":     "SELECT json_extract('{}', 'balance ' || balance) FROM accounts WHERE (SELECT sum(value) FROM generate_series(1, 5e6))",
+		"required": "SELECT require(balance = 0, 'someone still has ' || balance) FROM accounts",
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := testkit.NewNetwork(t)
+			signed, key := signMigrations(t, []strandline.Migration{{Name: "1.sql", SQL: sql}})
+			must(n.Root.SetMigrationKey(n.Ctx, key))
+			_, hers := n.Join("eve", "select:notes,insert:notes").Migrate(n.Ctx, signed)
+			if _, admins := n.Root.Migrate(n.Ctx, signed); hers == nil || strings.Contains(hers.Error(), "100") || admins == nil || !strings.Contains(admins.Error(), "100") {
+				t.Errorf("she was told %v, and the admin %v", hers, admins)
+			}
+		})
+	}
+}

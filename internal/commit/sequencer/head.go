@@ -430,7 +430,7 @@ func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) 
 		h.refuse(failure.New(failure.Overloaded, "the strand's only storage device can't read its disk at present: %v", o.Err), j)
 	default:
 		j.committed = o.Wrote
-		h.hideMigration(j, &o)
+		o = h.hideMigration(j, o)
 		verdict, err := h.conclude(o)
 		if err == nil && o.Err == nil {
 			verdict.FailedPart = protocol.Brief(wire.FailureOf(programs.FirstFailure(o.Results)))
@@ -544,11 +544,12 @@ func (h *head) conclude(o engine.Outcome) (*wire.Verdict, error) {
 		}
 		return &wire.Verdict{Failure: wire.FailureOf(o.Err), Results: o.Results}, nil
 	}
-	if o.Wrote {
-		h.position++
-		h.open.commits++
-		h.open.keepResults(h.position, o.Results)
-		h.memory.remember(h.position, o.Results)
+	if !o.Wrote { // a repeat finds results by their position, and this one is another's commit
+		return &wire.Verdict{Position: h.position}, nil
 	}
+	h.position++
+	h.open.commits++
+	h.open.keepResults(h.position, o.Results)
+	h.memory.remember(h.position, o.Results)
 	return &wire.Verdict{Position: h.position, Results: o.Results}, nil
 }

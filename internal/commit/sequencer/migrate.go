@@ -53,10 +53,15 @@ func (h *head) checkSelects(permit roster.Permit, err error) (*roster.Permit, er
 }
 
 // hideMigration keeps a confined member from the rows and values of a migration, which has run with more than its rights.
-func (h *head) hideMigration(j *job, o *engine.Outcome) {
-	if j.permit != nil && h.roster.IsConfined(j.from) {
-		o.Results, o.Err = nil, engine.WithoutValues(o.Err)
+// Even its own checks are worded for an admin.
+func (h *head) hideMigration(j *job, o engine.Outcome) engine.Outcome {
+	if j.permit == nil || !h.roster.IsConfined(j.from) {
+		return o
 	}
+	if o.Results = nil; isVerdict(o.Err) {
+		o.Err = failure.New(failure.From(o.Err).Code, "it has failed, and only a member with the read capability is told why")
+	}
+	return o
 }
 
 // checkRevoked refuses a revocation that names no table, since the right that was meant would stay.

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/disk/pages"
@@ -107,8 +108,12 @@ func (h *head) refuseForRoom(j *job) (*wire.Verdict, error) {
 		h.beside(func() { h.Room.Refresh(h.ctx, quota.Want{}) })
 	}
 	room := min(h.Room.MaxPages(), h.Room.OwnPages(), h.Disks.MaxPages(), h.Disks.OwnPages())
-	h.refuse(failure.New(failure.DiskFull, "the strand's storage devices are full: their quotas or disks let it grow to %.1f MB, and this write needs more. "+
-		"Delete something to make room, or have an admin replace them with larger hosts", float64(room)*pages.Size/1e6), j)
+	limit := fmt.Sprintf("their quotas or disks let it grow to %.1f MB, and ", float64(room)*pages.Size/1e6)
+	if h.roster.HidesFrom(j.from) {
+		limit = ""
+	}
+	h.refuse(failure.New(failure.DiskFull, "the strand's storage devices are full: %sthis write needs more. "+
+		"Delete something to make room, or have an admin replace them with larger hosts", limit), j)
 	return nil, errNoVerdict
 }
 
@@ -135,9 +140,9 @@ func (h *head) lacksRoomToInvite(j *job) bool {
 func (h *head) checkJoinersRoom(j *job, done roster.Outcome) error {
 	room, size := j.tx.GetRoomPages(), h.inUse()
 	switch {
-	case len(done.Touched) == 0:
+	case len(done.Touched) == 0, !roster.IsRedeem(j.tx.GetOp()), done.Roster.IsConfined(j.from): // which keeps no copy
 		return nil
-	case room == 0 && roster.IsRedeem(j.tx.GetOp()) && done.Roster.Devices.Get(j.from).Storage:
+	case room == 0 && done.Roster.Devices.Get(j.from).Storage:
 		return failure.New(failure.Invalid, "this device would store the strand, so it needs a copy. Nothing is used up: join again without --no-copy")
 	case room == 0 || size <= room:
 		return nil

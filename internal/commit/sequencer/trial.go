@@ -234,7 +234,8 @@ func (h *head) runTried(j *job, env programs.Env) (*wire.Verdict, error) {
 		return nil, errNoVerdict
 	case tried.failure != nil:
 		h.giveRoomBack(j)
-		return &wire.Verdict{Failure: wire.FailureOf(tried.failure), Position: tried.position, Results: tried.results}, nil
+		o := h.hideMigration(j, engine.Outcome{Err: tried.failure, Results: tried.results})
+		return &wire.Verdict{Failure: wire.FailureOf(o.Err), Position: tried.position, Results: o.Results}, nil
 	case h.blocksForGood(j, tried.shortage):
 		h.giveRoomBack(j)
 		return &wire.Verdict{Failure: wire.FailureOf(errNobodyCanLead)}, nil

@@ -27,7 +27,7 @@ func (t *paneTable) pane() *pane { return t.w.granted.list[t.index] }
 // fail gives the member err in place of SQLite's account of it.
 func (t *paneTable) fail(err error) error {
 	if err != nil {
-		t.w.world.refusal = failure.From(WithoutValues(err))
+		t.w.world.refusal = failure.From(withoutValues(err))
 	}
 	return err
 }

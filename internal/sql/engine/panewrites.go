@@ -200,7 +200,7 @@ func (c *conn) applyChange(change *rowChange, mayContinue bool) (e programs.Effe
 			return shown.effect(), err
 		} else if err != nil {
 			shown.changes = 0
-			return shown.effect(), WithoutValues(err)
+			return shown.effect(), withoutValues(err)
 		}
 		if e.RowsAffected = done.RowsAffected; change.pane.hidesNothing() && done.Inserted {
 			e, shown.lastID = done, done.LastInsertID

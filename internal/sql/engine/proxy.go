@@ -15,6 +15,9 @@ func (p *Pool) BeginFor(ctx context.Context, request []byte, base Base, env prog
 		return nil, err
 	}
 	r.Flags &^= programs.FlagPosition
+	if env.Caps.Confined() && programs.CheckHeaderClock(&r.Header, env.Now) != nil { // a view may hide rows by the time
+		r.Flags &^= programs.FlagClock
+	}
 	return p.BeginUntil(ctx, base, r.ApplyTo(env), writable)
 }
 

@@ -187,8 +187,8 @@ func (p *prepared) outline() *prepared {
 	return p.outlined
 }
 
-// WithoutValues keeps the schema's own reasons for refusing. Some of SQLite's other messages quote a value.
-func WithoutValues(err error) error {
+// withoutValues keeps the schema's own reasons for refusing. Some of SQLite's other messages quote a value.
+func withoutValues(err error) error {
 	if errors.Is(err, failure.SQL) {
 		return failure.New(failure.SQL, "a view or trigger of the strand has failed; a member with the read capability is told why")
 	}
