@@ -271,7 +271,7 @@ func (s *Strand) recover(ctx context.Context, key ed25519.PrivateKey, o RecoverO
 	if err != nil {
 		return Recovery{}, err
 	}
-	warning := fmt.Sprintf("Any commit after position %d is lost, even if it was acknowledged, and that includes removals and redeemed invitations: check the members. "+
+	warning := fmt.Sprintf("Any commit after position %d is lost, even if it was acknowledged, and that includes removals, changes of capabilities and redeemed invitations: check the members. "+
 		"A queued write among them may commit again. This device is now the only storage device: add more, and replace unused invitations, and the address that is kept with any recovery key.", r.Adopted)
 	if len(r.Unheard) > 0 {
 		warning += fmt.Sprintf(" These storage devices did not answer: %s.", strings.Join(convert(r.Unheard, ids.Device.Short), ", "))
