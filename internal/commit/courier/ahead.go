@@ -73,7 +73,7 @@ func (m *machine) sendAhead(now time.Time) {
 func (m *machine) holdsBack(from ids.Device, list *wire.Verdicts) bool {
 	i := slices.IndexFunc(list.GetVerdicts(), func(v *wire.Verdict) bool {
 		p := m.parcels[parcelID{v.GetIncarnation(), v.GetSequence()}]
-		return p != nil && p.delivery != nil && p.delivery.submit.GetOrdered() && p.delivery.sends == 0
+		return p != nil && p.isUnsent() && p.delivery.submit.GetOrdered()
 	})
 	if a := m.ahead; i >= 0 && a != nil && from == a.to.leader && len(a.held) < mostHeld {
 		a.held = append(a.held, list)

@@ -51,6 +51,10 @@ type parcel struct {
 
 func (p *parcel) pending() bool { return p.Verdict == nil && p.delivery != nil }
 
+// isUnsent reports whether no confirmed leader has been sent the transaction. A word on it is then worth nothing: a voter
+// that was removed while the device slept can guess its id, and is still in the device's council.
+func (p *parcel) isUnsent() bool { return p.delivery != nil && p.delivery.sends == 0 }
+
 // delivery is transactions of one incarnation that travel together.
 type delivery struct {
 	request
@@ -310,7 +314,7 @@ func (m *machine) verdicts(now time.Time, from ids.Device, list *wire.Verdicts) 
 			p = p.original
 		}
 		// The refusal of a cancellation says nothing of the transaction itself, whose copies may yet commit.
-		if p == nil || p.Verdict != nil || v.GetCancel() && v.GetRefused() && !p.tx.GetCancel() {
+		if p == nil || p.Verdict != nil || p.isUnsent() || v.GetCancel() && v.GetRefused() && !p.tx.GetCancel() {
 			continue
 		}
 		m.note(now, from, p, v, list)

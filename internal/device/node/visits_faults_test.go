@@ -14,9 +14,11 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/lab/packetnet"
 	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -223,5 +225,52 @@ func TestAForgettingsMarkTravelsInLetters(t *testing.T) {
 			v.Error("the phone has taken a reservation, as for a session")
 		}
 		v.voters[0].wantCount(strand.Fresh, 4)
+	})
+}
+
+func TestARemovedLeaderCannotAcknowledgeAPaymentThatHasNotLeft(t *testing.T) {
+	runAhead(t, 4, func(c *cluster, phone *device) {
+		removed, admin := c.leader(), c.devices[0]
+		if removed == admin {
+			admin = c.join("admin")
+		}
+		var last atomic.Pointer[wire.Submit]
+		c.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			if s := envelopeOf(message).GetSubmit(); s != nil && from == phone.id {
+				last.Store(s)
+			}
+			return oneWay, false
+		})
+		phone.node.Resume()
+		phone.mustExec(increment) // from which the leader can tell the next one's id
+		phone.node.Suspend()
+		admin.remove(removed)
+		removed.stop()
+		time.Sleep(time.Minute)
+
+		phone.node.Resume()
+		id := phone.strand().ID()
+		time.AfterFunc(oneWay, func() { // as it is probed
+			forged := &wire.Verdict{Incarnation: last.Load().GetIncarnation(), Sequence: last.Load().GetTransactions()[0].GetSequence() + 1, Position: 1000}
+			e := &wire.Envelope{Strand: id[:], History: phone.strand().Router().History(), Body: &wire.Envelope_Verdicts{Verdicts: &wire.Verdicts{Verdicts: []*wire.Verdict{forged}}}}
+			phone.node.Receive(removed.id, link.Urgent, wire.Marshal(e))
+		})
+		if receipt := phone.mustExec(increment); receipt.Position == 1000 {
+			c.Error("the phone has believed it")
+		}
+		admin.wantCount(strand.Fresh, 3)
+	})
+}
+
+func TestAHaltedPhoneSendsNothingAhead(t *testing.T) {
+	runAhead(t, 3, func(c *cluster, phone *device) {
+		c.must(phone.strand().Router().Remember(func(m *wire.Membership) { m.Notices = append(m.Notices, &wire.Notice{Halted: true}) }))
+		phone.node.Resume()
+		phone.queue(increment)
+		time.Sleep(time.Second)
+		if !phone.strand().Membership().Halted() {
+			c.Fatal("the phone is halted no more")
+		}
+		c.devices[0].wantCount(strand.Fresh, 1)
 	})
 }

@@ -9,9 +9,10 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 )
 
-// maySendAhead is false of storage, which is in touch with the voters anyway.
+// maySendAhead is false of storage, which is in touch with the voters anyway. Only the want of a majority keeps a halted device from writing.
 func (s *Strand) maySendAhead() bool {
-	return !s.Device.TellsUnsent && s.Membership().GetSeat() == 0 && s.mayWrite()
+	m := s.Membership()
+	return !s.Device.TellsUnsent && m.GetSeat() == 0 && !m.Halted() && s.mayWrite()
 }
 
 // noteHint saves who leads, for the app's next start. It does so again only a few times in the hint's life.
