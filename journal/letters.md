@@ -80,6 +80,35 @@ A model that had not written the protocol attacked it before it had landed.
 - **Writes went ahead to a removed only voter,** which `TestAFormerOnlyVoterCannotConfirmItsOwnRecovery` forbids. That is the price of the hint, but such a voter is usually a person's device. So only a leader of three or more gets writes ahead, and the test is unchanged. A removed host can still read one.
 - Before that limit, seed 114 of `TestTwoRecoveriesAndTheirChoicesEndInOneHistory` failed 5 runs of 20. A write had committed in a history that then lost, and the admins' choices went on being refused for want of `--readmit`. We took that for the test's choices meeting another order of events, and did not prove it.
 
+## What a reader of the code found
+
+Another model, which had written none of it, then tried to break what had landed. Each fault below was shown by a test that failed. f0b26d1b mends the last four.
+
+| Fault | The rule now |
+|---|---|
+| **A removed leader could acknowledge a direct payment.** It is still in a sleeper's council, is probed, and can guess the next id from the last. The phone reported a commit that never happened. This is older than letters, whose guard covered only queued writes | No word counts on any write that no confirmed leader has been sent |
+| **A halted device's queued write committed.** Such a device waits for its user to choose a history, and was kept from writing only by finding no majority. A write that goes ahead needs none | It sends nothing ahead |
+| **One relay could hold a phone, by replaying a reply** after each of its letters. The phone took the host for slow, and no answer came in 10 s though another relay worked | A reply names the latest repeat. Only a new message or a later repeat is news |
+| **A false `no_quorum` on a slow link.** The visit was dropped for a call after 1.6 s, and its reply with it | A late reply is read, and the payment goes by letter if the call is still out. A visit's silence must also outlast its first answer's wait |
+| **A repeat brought two probes, of up to 16.** With many strands and a wrong clock, or a burst lost, the oldest waited for later repeats, or for none | More than two go on in a session |
+| **A host that had forgotten a phone took its old calls for fresh,** so a relay could wake its strands and pass for it being there. Letters had been guarded against that, but goodbyes opened it for calls | An unheard caller's call is fresh for a minute |
+
+One payment of a restarted app, on the virtual clock, by its round trip. Each figure is of one run.
+
+| Round trip | Handshakes | Letters as first built | Now |
+|---|---|---|---|
+| 1.7 s | 3.5 s | 5.1 s | 3.5 s |
+| 2.5 s | 5.1 s | `no_quorum` | 5.1 s |
+| 0.6 s, with 2 kB a second up | 3.6 s | `unknown_outcome` | 3.3 s |
+
+We thought of timing the round trip from the first letter in spite of repeats. But a radio that takes 2 s to wake would then put off the repeat of a lost payment by as much.
+
+**What held.** `TestWokenPhonesAreToldTheTruthWhateverFails` has four phones wake, pay, queue, cancel, read, hang up and lose power, while voters and relays die or are cut off, and links delay packets by up to 6 s, lose and repeat them. It checks every answer against the rows. On 100 seeds, of about 200 payments each, none committed twice or after a refusal, no fresh read was old, and `no_quorum` came within 5 s.
+On real processes a phone paid 26 times, once each, while three hosts and their relay were upgraded from a54737ec one at a time. A host that had been downgraded again cost it 1.6 s, once. A forgetting's mark travels in letters.
+The first reader's findings are closed as its table says, but for the replayed calls above. No browser was tried.
+
+**Still open.** A former voter can forge the verdict of a write that was in doubt when the device went to sleep, if the app has run on since and no round has yet shown the removal. It could have told the same lie while it voted.
+
 ## What is left
 
 - **Little could be deleted.** Older phones, first contact and devices that stay all need sessions, with their resends and searches. The change adds about 1,900 lines.
