@@ -35,7 +35,7 @@ func announced(f *role.Facts) {
 }
 func seated(f *role.Facts)    { f.Replica.Config.Seats = []*wire.Seat{{Id: seat}} }
 func voter(f *role.Facts)     { chosen(f); announced(f); seated(f) }
-func demoted(f *role.Facts)   { f.Replica.Roster.Devices.Put(roster.Device{ID: self, }) }
+func demoted(f *role.Facts)   { f.Replica.Roster.Devices.Put(roster.Device{ID: self}) }
 func empty(f *role.Facts)     { f.Replica = new(replica.State) }
 func invited(f *role.Facts)   { f.Membership.JoinedAt = 0 }
 func noCopy(f *role.Facts)    { f.Membership.NoCopy = true }
