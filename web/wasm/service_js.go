@@ -131,6 +131,7 @@ func (s *service) join(c call) error {
 	d, err := light.Join(c.ctx, s.config, text, textIn(c.args, "as"))
 	if err == nil {
 		s.device = d
+		_ = d.Sync(c.ctx) // to learn whether it is confined. It has joined all the same, and asks again by itself
 	}
 	return err
 }

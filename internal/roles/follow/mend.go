@@ -18,7 +18,9 @@ func (c *Copier) Mend(ctx context.Context, first ids.Device) error {
 	if !state.Mendable() {
 		return nil
 	}
-	for _, d := range state.Roster.Active(func(d roster.Device) bool { return d.ID != c.Device.Self && d.ID != first && !d.NoCopy }) {
+	// A confined member may never have said that its copy has gone, and a call would show it this device.
+	hasCopy := func(d roster.Device) bool { return !d.NoCopy && !state.Roster.IsConfined(d.ID) }
+	for _, d := range state.Roster.Active(func(d roster.Device) bool { return d.ID != c.Device.Self && d.ID != first && hasCopy(d) }) {
 		if len(donors) < maxDonors && !c.Device.Network.Path(d.ID).Offline {
 			donors = append(donors, d.ID)
 		}

@@ -59,6 +59,8 @@ type rowChange struct {
 	// old has each row's identity, unless they are new, and places finds a row by that.
 	old    [][]any
 	places map[string]int
+	// found has the places of those that the host's statement has met.
+	found map[int]bool
 }
 
 // Update implements [sqlite3.VTabUpdater].
@@ -118,7 +120,7 @@ func (v *visit) finishChange() (rowChange, error) {
 		}
 	}
 	if c.old != nil {
-		c.places = make(map[string]int, len(c.old))
+		c.places, c.found = make(map[string]int, len(c.old)), map[int]bool{}
 	}
 	for i, identity := range c.old {
 		c.places[nameOfRow(identity)] = i
@@ -201,6 +203,9 @@ func (c *conn) applyChange(change *rowChange, mayContinue bool) (e programs.Effe
 		} else if err != nil {
 			shown.changes = 0
 			return shown.effect(), withoutValues(err)
+		} else if !change.pane.hidesNothing() && len(change.found) < len(change.places) {
+			c.ended = true // the others have been changed
+			return shown.effect(), forbidden("changing a row of %s needs the read capability, since its values differ each time that it is computed", change.pane.name)
 		}
 		if e.RowsAffected = done.RowsAffected; change.pane.hidesNothing() && done.Inserted {
 			e, shown.lastID = done, done.LastInsertID
@@ -232,6 +237,7 @@ func (c *conn) defineChangeFunctions() error {
 				return
 			}
 			if place, listed := c.applying.places[nameOfRow(goValues(args))]; listed {
+				c.applying.found[place] = true
 				ctx.ResultInt(place)
 			}
 		}))

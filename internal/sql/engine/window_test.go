@@ -217,3 +217,31 @@ func TestAKeyedTablesRowsAreChangedByTheirValuesOrNotAtAll(t *testing.T) {
 	wantFailure(t, s.try(eve, `UPDATE t SET k = 3 WHERE k = 1`), failure.Forbidden, "whole table")
 	s.want(`SELECT * FROM t`, "1|2 1|3 2|1")
 }
+
+func TestAChangeFailsIfItCannotFindAViewsRowsAgain(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(id); INSERT INTO t VALUES (1), (2);
+		CREATE VIEW shuffled AS SELECT id, iif(id = 1, random(), 0) AS place FROM t;
+		CREATE TRIGGER gone INSTEAD OF DELETE ON shuffled BEGIN DELETE FROM t WHERE id = OLD.id; END`)
+	eve := member("eve", "select:shuffled,delete:shuffled")
+	wantFailure(t, s.try(eve, "DELETE FROM shuffled"), failure.Forbidden, "differ each time")
+	tx := s.begin(eve)
+	if _, err := tx.Run(background, stmt("DELETE FROM shuffled")); err == nil || s.commit(eve, tx) == nil {
+		t.Error("half of the statement could be committed")
+	}
+	s.want("SELECT count(*) FROM t", "2")
+}
+
+// A virtual table's column with no type converts nothing, where a view's computed one takes the other side's type.
+// This test is expected to fail: it passes only for as long as the fault is there.
+func TestAViewsComputedColumnComparesAsItDoesWithRead(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(n INT, x TEXT); INSERT INTO t VALUES (1, '2'); CREATE VIEW v AS SELECT n + 1 AS next, CAST(n + 1 AS INT) AS typed FROM t`)
+	count := func(can, column string) string {
+		tx := s.begin(member("eve", can))
+		defer tx.Close()
+		return show(s.run(tx, "SELECT count(*) FROM v JOIN t ON x = "+column).Rows)
+	}
+	equal(t, count("select:t,select:v", "typed"), count("read", "typed"))
+	if count("select:t,select:v", "next") == count("read", "next") {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	}
+}

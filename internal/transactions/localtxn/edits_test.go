@@ -67,7 +67,7 @@ func TestALiveQueryIsSentOnlyWhatHasChanged(t *testing.T) {
 		}
 		settles("the first result", time.Second, 160_000, 200_000)
 		w.exec("UPDATE orders SET note = 'milk' WHERE id = 700")
-		settles("a change", time.Second, 1, 2500)
+		settles("a change", time.Second, 1, 2500+2*4096) // it may touch two of the longest pieces
 
 		w.cut.Store(new(w.leader().node.Device()))
 		w.exec("DELETE FROM orders WHERE id = 1500")
@@ -78,6 +78,14 @@ func TestALiveQueryIsSentOnlyWhatHasChanged(t *testing.T) {
 		w.exec("UPDATE orders SET note = 'eggs' WHERE id IN (3, 900)")
 		shown = w.watch(w.Context(), w.phone, query, "orders")
 		settles("waking", 5*time.Second, 1, 12_000)
+
+		const changes = 40 // the rows are random, and so is the size of any one piece
+		for i := range changes {
+			w.exec(fmt.Sprint("UPDATE orders SET note = 'milk' WHERE id = ", 10+49*i))
+			time.Sleep(time.Second)
+			w.want(query, shown())
+		}
+		settles("many changes", 0, changes, changes*2500)
 	})
 }
 
