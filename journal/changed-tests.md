@@ -632,8 +632,8 @@ That reader also judged the forms that earlier second readers had written in pla
 |---|---|
 | `TestAWriteThatLosesItsRelayOnTheWayIsInDoubtAndHoldsNoOtherThere` forbade any warning with the word "disk". A new warning names the relays, and offers `--trust-disk`. The test now demands that one, and forbids any other with the word | Not yet read |
 | `TestAMachineThatIsResumedTwiceRepeatsNoNonceAtARelay` was expected to fail, and now demands that no nonce repeats. `TestPacketOfAnotherVersionIsToldThisOne` and `TestRelayOfAnotherVersionIsExplained` used version 3 as the unknown one, and now use 4 | Not yet read |
-| `TestBackgroundWorkLeavesMostOfThePool` demanded that exactly 682 live queries run at once, which took 2 GB. `TestFewLiveQueriesRunAtOnceAndSlowOnesDelayNoQuickOne` replaces it: at most 32 at once, all finish, and a quick one never waits | Not yet read |
-| `TestLiveQueriesTakeTurnsThatNoneCanKeep` demanded that a short live query run with no turn. Every run now waits behind payments, so it demands that even `SELECT 1` waits, where it asked that of a scan | Not yet read |
+| `TestBackgroundWorkLeavesMostOfThePool` demanded that exactly 682 live queries run at once, which took 2 GB. `TestFewLiveQueriesRunAtOnceAndSlowOnesDelayNoQuickOne` replaces it: at most 32 at once, all finish, and a quick one never waits | Stricter. The bound falls from 682 to 32, all must still finish, and the quick query's wait is a new demand |
+| `TestLiveQueriesTakeTurnsThatNoneCanKeep` demanded that a short live query run with no turn. Every run now waits behind payments, so it demands that even `SELECT 1` waits, where it asked that of a scan | As strict, of a rule that was changed on purpose. A scan must still get past three endless queries, and the turn be given back |
 | `TestBusyHostsRecoverSoonAfterOneOfThemHasRestarted` and `TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded` were expected to fail. With letters both pass, and they now demand over nine tenths of the share before. Their loads are unchanged | Not yet read |
 | `TestThinRelaysRecoverOnceAPeakHasPassed` demands that its peak fill the relays, which twice the usual load no longer does (88% paid within a second). The peak is now four times the usual load, and the limits are unchanged | Not yet read |
 | `TestAWriteThatLosesItsRelayOnTheWayIsInDoubtAndHoldsNoOtherThere` forbade any warning with the word "disk". A new warning names the relays, and offers `--trust-disk`. The test now demands that one, and forbids any other with the word | As strict. Any warning that blames the disk still fails it, and so now does the lack of the one about relays |
@@ -675,3 +675,4 @@ That reader also judged the forms that earlier second readers had written in pla
 | `TestAWindowHasItsTransactionsLimits` gave every case 1 s, so under the race detector those that must run out of memory ran out of time first. Only the cases about time have that limit now. Each demands the same error | Not yet read |
 | CI's `pulse` step also demands that 70% are answered as soon as the pulse ends, where 8% were. Its 99% is still expected to fail | Not yet read |
 | `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` is new. As first written it demanded 90% within a second, 5 s after twice the load, a restart and a stall. Runs gave 83 to 100% for the first two, and it demands 80%. After the stall they gave 0%, and 64 to 82% after 15 s. That part was left out of one commit. It is now expected to fail at 5 s, and demands 50% at 20 s | Not yet read |
+| `TestALiveQueryIsSentOnlyWhatHasChanged` allowed one change 2,500 bytes, and failed 6 runs of 60: its rows are random, and a piece may have 4,096. That change may now cost two such pieces more, and 40 further changes must average under 2,500 | Not yet read |

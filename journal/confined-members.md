@@ -50,3 +50,24 @@ On real nodes, `strandlab market --closed --members 100 --rate 400` took the vot
 ## Left open
 
 An `UPDATE` or `DELETE` of a view makes SQLite compute the view again with one more term. In a view that joins, it may compute a hidden row's columns for that term, and an error there fails the statement. The member's values have no part in it.
+
+## What a second reader broke
+
+A model that had written none of it read each path by which something reaches a device. The window itself gave nothing away. Every leak was beside it, in older code that had assumed that any member may read everything. The first four were closed in c7099945, and each has a test that failed before.
+
+| Found | How | Now |
+|---|---|---|
+| **The results of any member's commit,** such as the rows of its `RETURNING` | A transaction that is only validated takes the last commit's position. Sent again, it had its results looked up by that position. The random messages of the first test never made a valid program of that kind, nor repeated one | A verdict with neither a commit nor a failure has no results |
+| Rows that a view hides until a time, or after one | A session on a voter took the device's clock unchecked, since a commit checks it later. A read never commits | Beyond a commit's tolerance, a confined member gets the voter's time. Refusing would have stopped a phone with a wrong clock from reading at all |
+| Values in a signed migration's error | One that ran for over 50 ms got its verdict on trial, by a path with no filter. And `require()` kept its message | Every failure of its SQL loses its text |
+| The strand's size, to the page | The check of a joiner's room ran for any change of membership. It also turned away a confined joiner with a small disk | It runs only for a joiner that will keep a copy |
+| The hosts' room | The message of `disk_full` | It has no figure for such a member. By reading, with no test |
+| An ordinary member's device | One that mends its replica in a recovery called any device that had not reported dropping its copy | It passes over confined ones. By reading, with no test |
+
+Some 60 statements were then written by hand to tell the window from SQLite, and two kinds did. A change to a view with a random column found none of its rows again, and reported success. It is now refused. And a view's computed column has no affinity, which a virtual table can't declare, so it compares otherwise with a `TEXT` column. A real view over each pane would mend that, but could not be written to. It is a known issue.
+
+In a browser, `membership()` said that a device was not confined until its first outline came. A join now waits for that.
+
+What held, on real processes with a54737ec: a grant was refused while one voter was old; an old member with a copy got nothing after the grant, but could still pay and read remotely; and an old voter could not open the strand again. A confined device then followed a recovery, with a queued write and an open live query, which also showed a restore, a redefined view and the loss of its grant. When the old voter leads, the refusal says only that `select` is no capability.
+
+The leak that "Left open" describes did not show with the one joined view that was tried. Timing was not measured, and letters and pools were only read.

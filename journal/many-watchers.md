@@ -64,3 +64,7 @@ In the profile, SQL took 59% of the leader's time. Each wallet's last payments a
 | Give the window a view's rows without decoding them | About a tenth |
 
 Only the leader knows whom a commit names. A device goes on holding at the voter that last answered, so after the lead has moved it waits up to 2 s for news, until it next makes a round that is not held.
+
+## A second reading
+
+`TestConfinedMembersWatchOnlyWhatHasCommittedWhileVotersAndPhonesComeAndGo` stamps each row with its position, and checks every result that eight live queries have shown against the final table. Voters are cut off and phones sleep throughout. It found nothing in 40 seeds, and keeps three. Its first form failed in 8 of the 40, by putting a phone to sleep before its first result, which ends a live query as the manual says. The 6 s were not explained.
