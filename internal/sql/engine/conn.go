@@ -65,7 +65,7 @@ type conn struct {
 	mayDefineTemporary bool
 
 	// windows lends the window in which a confined member's statement runs, and window is that while it does.
-	windows *windows
+	windows *windowPool
 	window  *window
 	panes   map[caps.Set]*panes
 	// applying is the change that such a statement has listed, while it is made.

@@ -33,7 +33,7 @@ const (
 // and runs no timer. It is safe for concurrent use.
 type Pool struct {
 	spareDir string
-	windows  *windows
+	windows  *windowPool
 	lanes    lanes
 	memory   *ration.Budget
 
@@ -69,7 +69,7 @@ func (p *Pool) TempDir() string { return p.spareDir }
 
 // NewPool returns an empty pool. spareDir, unless empty, takes the temporary files that don't fit in TMPDIR.
 func NewPool(spareDir string) *Pool {
-	p := &Pool{longestLiveRun: longestLiveRun, spareDir: spareDir, lanes: newLanes(), windows: &windows{spareDir: spareDir}}
+	p := &Pool{longestLiveRun: longestLiveRun, spareDir: spareDir, lanes: newLanes(), windows: &windowPool{spareDir: spareDir}}
 	p.resting.bySchema = map[schemaName][]*list.Element{}
 	p.FitMemory(0)
 	p.awaitedTurns = newReadTurns()

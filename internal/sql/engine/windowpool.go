@@ -11,8 +11,8 @@ import (
 // maxIdleWindows bounds those that wait to be used again. A window is held only while a statement runs.
 const maxIdleWindows = 1 + 31*is64Bit
 
-// windows holds a node's idle windows. Unused, it soon holds none and runs no timer. It is safe for concurrent use.
-type windows struct {
+// windowPool holds a node's idle windows. Unused, it soon holds none and runs no timer. It is safe for concurrent use.
+type windowPool struct {
 	spareDir string
 
 	mu     sync.Mutex
@@ -22,7 +22,7 @@ type windows struct {
 	closed bool
 }
 
-func (p *windows) take(granted *panes) (w *window, _ error) {
+func (p *windowPool) take(granted *panes) (w *window, _ error) {
 	task.Locked(&p.mu, func() {
 		for i, idle := range slices.Backward(p.idle) {
 			if idle.frame == granted.frame {
@@ -37,7 +37,7 @@ func (p *windows) take(granted *panes) (w *window, _ error) {
 	return openWindow(granted, p.spareDir)
 }
 
-func (p *windows) remove(i int) *window {
+func (p *windowPool) remove(i int) *window {
 	w := p.idle[i]
 	if p.idle = slices.Delete(p.idle, i, i+1); i < p.unused {
 		p.unused--
@@ -45,7 +45,7 @@ func (p *windows) remove(i int) *window {
 	return w
 }
 
-func (p *windows) keep(w *window) {
+func (p *windowPool) keep(w *window) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.idle = append(p.idle, w); p.closed || len(p.idle) > maxIdleWindows {
@@ -56,7 +56,7 @@ func (p *windows) keep(w *window) {
 	}
 }
 
-func (p *windows) closeUnused() {
+func (p *windowPool) closeUnused() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for p.unused > 0 {
@@ -69,7 +69,7 @@ func (p *windows) closeUnused() {
 	}
 }
 
-func (p *windows) close() {
+func (p *windowPool) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for p.closed = true; len(p.idle) > 0; {
