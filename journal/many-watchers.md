@@ -16,6 +16,17 @@ On a device with a copy, 1,000 live queries that each summed a member's payments
 
 The voter keeps the names of each query's last nine results, and a hold takes its own from there as it begins. A device names its pieces only in a round that is not held: its first, or one at another voter.
 
+A piece first ended where the hash had one value. A few pieces were then very long, and two tests of the edits' size each failed one run of 15. A piece now ends at the least hash within a longest length. These are 12,000 deletions of one random row, cut as a result of 170 kB is:
+
+| A piece ends | Mean piece | New bytes: mean | p99 | Most |
+|---|--:|--:|--:|--:|
+| At one value in 512, after 256 bytes | 731 | 1,214 | 3,532 | 6,470 |
+| At one in 128, after 64 | 190 | 377 | 1,011 | 1,846 |
+| At the least hash from 32 to 1,024 | 597 | 853 | 1,948 | 3,441 |
+| At the least from 32 to 512: chosen | 304 | 467 | 1,028 | 1,530 |
+
+The price is 2.4 times as many names, which travel only in a round that is not held. The other figures here are from before that.
+
 An index of results by digest would have been simpler. It would also tell a member whether anybody has lately been shown a result that it can guess, such as a balance. So the names are filed under the query and, if that asks who runs it, the device.
 
 ## What runs

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math"
 	"math/bits"
 )
 
@@ -26,7 +27,9 @@ const (
 	nameSize = 4
 	// leastCut is the size from which edits can be much shorter than the result.
 	leastCut = 256
-	// maxPieces is as many as the largest result can have.
+	// hashSpan is how many bytes the rolling hash depends on.
+	hashSpan = 32
+	// maxPieces is twice as many as the largest result usually has. One with more is sent whole.
 	maxPieces = 1 << 15
 	// editsFormat begins a list of edits, and no result.
 	editsFormat = 0xfe
@@ -46,16 +49,28 @@ var gear = func() (g [256]uint32) {
 // Cut makes pieces of about the square root of the size, which balances their names against their contents.
 func Cut(whole []byte) *Pieces {
 	p := &Pieces{Whole: whole, Digest: AppendDigest(nil, whole)}
-	shift := bits.Len(uint(len(whole))) / 2
+	longest := max(1<<(bits.Len(uint(len(whole)))/2), 2*hashSpan)
 	for start := 0; start < len(whole) && len(whole) >= leastCut; {
-		end, most := min(start+1<<shift/2, len(whole)), min(start+8<<shift, len(whole))
-		for hash := uint32(0); end < most && hash>>(32-shift) != 1; end++ {
-			hash = hash<<1 + gear[whole[end]]
-		}
+		end := start + firstPiece(whole[start:], longest)
 		p.ends, p.Names = append(p.ends, end), binary.LittleEndian.AppendUint32(p.Names, crc32.Checksum(whole[start:end], castagnoli))
 		start = end
 	}
 	return p
+}
+
+// firstPiece returns the length at which the rolling hash is least. Waiting for one value of it instead would now and then
+// make a piece many times the usual, and a change is likeliest to fall in just those.
+func firstPiece(rest []byte, longest int) (length int) {
+	if len(rest) <= longest {
+		return len(rest)
+	}
+	shortest, hash, least := max(longest/16, hashSpan), uint32(0), uint32(math.MaxUint32)
+	for i, b := range rest[:longest] {
+		if hash = hash<<1 + gear[b]; i >= shortest && hash <= least {
+			least, length = hash, i+1
+		}
+	}
+	return length
 }
 
 // Size is about the memory that p holds.

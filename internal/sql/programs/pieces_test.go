@@ -44,6 +44,18 @@ func TestOneChangeToALongResultIsShort(t *testing.T) {
 	}
 }
 
+func TestAChangeIsShortWhereverItFalls(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	old := listings(random, 5000)
+	had := Cut(old)
+	for range 200 {
+		at := random.IntN(len(old) - 80)
+		if edits := Cut(slices.Delete(slices.Clone(old), at, at+80)).Edits(had.Names); len(edits) > 2000 {
+			t.Fatalf("%d bytes of edits for a change at %d", len(edits), at)
+		}
+	}
+}
+
 func TestEditsNeverMakeAWrongResult(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 6))
 	old := listings(random, 300)
