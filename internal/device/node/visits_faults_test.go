@@ -30,6 +30,8 @@ type tillRoll struct {
 	*world
 	// acknowledged counts the direct payments that have succeeded.
 	acknowledged, numbered atomic.Int64
+	// outage is since when two of the voters have been away, or nil.
+	outage atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// told says of each payment's number whether it has committed. One in doubt is missing.
@@ -58,8 +60,15 @@ func (r *tillRoll) payment(phone *device, shape int) (number int64, program []by
 func (r *tillRoll) pay(ctx context.Context, phone *device, shape int) error {
 	number, program := r.payment(phone, shape)
 	began := time.Now()
+	if outage := r.outage.Load(); outage != nil && began.Sub(*outage) >= 2*time.Second {
+		defer time.AfterFunc(5*time.Second, func() {
+			if r.outage.Load() == outage {
+				r.Errorf("with no majority, payment %d has had no answer in 5 s", number)
+			}
+		}).Stop()
+	}
 	_, err := phone.strand().Submit(ctx, strand.Request{Program: program})
-	if took := time.Since(began); took > 30*time.Second || errors.Is(err, failure.NoQuorum) && took > 5*time.Second {
+	if took := time.Since(began); took > 30*time.Second {
 		r.Errorf("payment %d took %v: %v", number, took, err)
 	}
 	if !errors.Is(err, failure.UnknownOutcome) {
@@ -124,12 +133,19 @@ func (r *tillRoll) shop(phone *device, random *rand.Rand, end time.Time) (queued
 func (r *tillRoll) strike(voters, phones []*device, random *rand.Rand) {
 	lasts := func() { time.Sleep(time.Duration(random.IntN(12_000)) * time.Millisecond >> random.IntN(4)) }
 	victims := []*device{voters[random.IntN(3)], voters[random.IntN(3)]}[:1+random.IntN(2)]
+	stayAway := func() {
+		if victims[0] != victims[len(victims)-1] {
+			r.outage.Store(new(time.Now()))
+		}
+		lasts()
+		r.outage.Store(nil)
+	}
 	switch random.IntN(6) {
 	case 0:
 		for _, d := range victims {
 			r.kill(d)
 		}
-		lasts()
+		stayAway()
 		for _, d := range victims {
 			if d.node == nil {
 				d.start()
@@ -138,11 +154,11 @@ func (r *tillRoll) strike(voters, phones []*device, random *rand.Rand) {
 	case 1:
 		r.cyclePower(victims[0])
 	case 2:
-		for _, cut := range []bool{true, false} {
+		for i, wait := range []func(){stayAway, lasts} {
 			for _, d := range victims {
-				r.block(r.hosts[d], r.hosts[d], cut)
+				r.block(r.hosts[d], r.hosts[d], i == 0)
 			}
-			lasts()
+			wait()
 		}
 	case 3:
 		relay := r.relays[random.IntN(3)]
