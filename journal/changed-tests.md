@@ -634,8 +634,8 @@ That reader also judged the forms that earlier second readers had written in pla
 | `TestAMachineThatIsResumedTwiceRepeatsNoNonceAtARelay` was expected to fail, and now demands that no nonce repeats. `TestPacketOfAnotherVersionIsToldThisOne` and `TestRelayOfAnotherVersionIsExplained` used version 3 as the unknown one, and now use 4 | Not yet read |
 | `TestBackgroundWorkLeavesMostOfThePool` demanded that exactly 682 live queries run at once, which took 2 GB. `TestFewLiveQueriesRunAtOnceAndSlowOnesDelayNoQuickOne` replaces it: at most 32 at once, all finish, and a quick one never waits | Stricter. The bound falls from 682 to 32, all must still finish, and the quick query's wait is a new demand |
 | `TestLiveQueriesTakeTurnsThatNoneCanKeep` demanded that a short live query run with no turn. Every run now waits behind payments, so it demands that even `SELECT 1` waits, where it asked that of a scan | As strict, of a rule that was changed on purpose. A scan must still get past three endless queries, and the turn be given back |
-| `TestBusyHostsRecoverSoonAfterOneOfThemHasRestarted` and `TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded` were expected to fail. With letters both pass, and they now demand over nine tenths of the share before. Their loads are unchanged | Not yet read |
-| `TestThinRelaysRecoverOnceAPeakHasPassed` demands that its peak fill the relays, which twice the usual load no longer does (88% paid within a second). The peak is now four times the usual load, and the limits are unchanged | Not yet read |
+| `TestBusyHostsRecoverSoonAfterOneOfThemHasRestarted` and `TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded` were expected to fail. With letters both pass, and they now demand over nine tenths of the share before. Their loads are unchanged | The first is stricter. The second had become empty, since twice the usual load no longer fills the relays (next row). Its peak is now four times too, and it passes |
+| `TestThinRelaysRecoverOnceAPeakHasPassed` demands that its peak fill the relays, which twice the usual load no longer does (88% paid within a second). The peak is now four times the usual load, and the limits are unchanged | As strict. The relays must still be filled, and must recover from a larger peak in the same time |
 | `TestAWriteThatLosesItsRelayOnTheWayIsInDoubtAndHoldsNoOtherThere` forbade any warning with the word "disk". A new warning names the relays, and offers `--trust-disk`. The test now demands that one, and forbids any other with the word | As strict. Any warning that blames the disk still fails it, and so now does the lack of the one about relays |
 | `TestAMachineThatIsResumedTwiceRepeatsNoNonceAtARelay` was expected to fail, and now demands that no nonce repeats. `TestPacketOfAnotherVersionIsToldThisOne` and `TestRelayOfAnotherVersionIsExplained` used version 3 as the unknown one, and now use 4 | As strict. The first has the same twins with its demand turned round, and also opens the packet. It covers only connections on which both ends salt. The others still use the first version that is unknown |
 
@@ -662,7 +662,7 @@ That reader also judged the forms that earlier second readers had written in pla
 | `TestAStoringPhoneVouchesForItsDiskOnlyIfItsAppSaysSo` closed the phone cleanly, which now seals. Its two stories close it while the relay is down, and demand what they did. A third demands that a sealed phone votes | Not yet read |
 | `vouch.txtar` kills the node that must then wait, where it stopped it cleanly. It also demands that a clean stop needs no word | Not yet read |
 | `TestDropCutsRequestsThatAreWaiting` and `TestPagesGoUncompressedOnlyWhenWorkersAreScarce` occupied the donor's own workers, which are gone. They now occupy the one core of a stand-in for the budget, with the same timing and demands | Not yet read |
-| `TestAWokenPhonePaysInAFewPacketsAndAsQuicklyWithAFollowerDead` allowed 6 packets, and failed one run in nine: where the keys put three voters at three relays and the phone asks all, a letter and a reply for each and for the payment are 8. It now allows those 8 | Not yet read |
+| `TestAWokenPhonePaysInAFewPacketsAndAsQuicklyWithAFollowerDead` allowed 6 packets, and failed one run in nine: where the keys put three voters at three relays and the phone asks all, a letter and a reply for each and for the payment are 8. It now allows those 8 | Looser by two packets, which the protocol needs in that case. Its wait is unchanged, and the mesh's own test still demands an exact count |
 | The courier's transcript `no_quorum.txt` had a search at a crowded relay end with `no_quorum` after 4.6 s. That case is now two: a write that was kept from asking gets `overloaded` after 4 s, and one that was let through gets `no_quorum` | Not yet read |
 
 ### The transport

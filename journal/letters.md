@@ -108,6 +108,8 @@ The test first demanded every `no_quorum` within 5 s, and seed 42 failed that in
 On real processes a phone paid 26 times, once each, while three hosts and their relay were upgraded from a54737ec one at a time. A host that had been downgraded again cost it 1.6 s, once. A forgetting's mark travels in letters.
 The first reader's findings are closed as its table says, but for the replayed calls above. No browser was tried.
 
+With the limit of three voters lifted, seed 114 of the test of two recoveries failed again, and we read one log. The first recovery held a commit beyond what the second had adopted, so it froze. Its only voter then chose the second, after which nobody could read its members, and choosing the old history rightly asked for `--readmit`, which the test never gives. We saw no wrong answer there. We did not run two recoveries with three voters each.
+
 **Still open.** A former voter can forge the verdict of a write that was in doubt when the device went to sleep, if the app has run on since and no round has yet shown the removal. It could have told the same lie while it voted.
 
 ## What is left

@@ -152,7 +152,7 @@ func TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded(t *testing.T) {
 		const usual = 60
 		p := newPayday(t)
 		before := p.offer(usual, 5*time.Second)
-		p.offer(2*usual, 15*time.Second)
+		p.offer(4*usual, 15*time.Second)
 		p.offer(usual, 6*time.Second) // until the last of the peak's payments has run out of time
 		after := p.offer(usual, 3*time.Second)
 		p.paying.Wait()
