@@ -676,4 +676,4 @@ That reader also judged the forms that earlier second readers had written in pla
 | CI's `pulse` step also demands that 70% are answered as soon as the pulse ends, where 8% were. Its 99% is still expected to fail | Not yet read |
 | `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` is new. As first written it demanded 90% within a second, 5 s after twice the load, a restart and a stall. Runs gave 83 to 100% for the first two, and it demands 80%. After the stall they gave 0%, and 64 to 82% after 15 s. That part was left out of one commit. It is now expected to fail at 5 s, and demands 50% at 20 s | Not yet read |
 | `TestALiveQueryIsSentOnlyWhatHasChanged` allowed one change 2,500 bytes, and failed 6 runs of 60: its rows are random, and a piece may have 4,096. That change may now cost two such pieces more, and 40 further changes must average under 2,500 | Not yet read |
-| `TestWokenPhonesAreToldTheTruthWhateverFails` demanded every `no_quorum` within 5 s, which seed 42 failed after a majority had answered in the midst of the request. It now demands any answer within 5 s while two voters are away, from 2 s after they went, and within 30 s otherwise. So it allows a late `no_quorum` that it had forbidden. Its faults, load and seeds are unchanged | Not yet read |
+| `TestWokenPhonesAreToldTheTruthWhateverFails` demanded every `no_quorum` within 5 s, which seed 42 failed after a majority had answered in the midst of the request. It now demands any answer within 5 s while two voters are away, from 2 s after they went, and within 30 s otherwise. Its faults, load and seeds are unchanged | That form was not as strict: a request in an outage's first 2 s, or while links failed, could get `no_quorum` after up to 30 s. As the reader asked, the old limit is back for every write but one that was sent to a leader. That last form is not yet read |

@@ -104,7 +104,7 @@ One payment of a restarted app, on the virtual clock, by its round trip. Each fi
 We thought of timing the round trip from the first letter in spite of repeats. But a radio that takes 2 s to wake would then put off the repeat of a lost payment by as much.
 
 **What held.** `TestWokenPhonesAreToldTheTruthWhateverFails` has four phones wake, pay, queue, cancel, read, hang up and lose power, while voters and relays die or are cut off, and links delay packets by up to 6 s, lose and repeat them. It checks every answer against the rows. On 100 seeds, of about 200 payments each, none committed twice or after a refusal, and no fresh read was old.
-The test first demanded every `no_quorum` within 5 s, and seed 42 failed that in the second hundred, at 7.1 s. In all five such cases that we traced, a majority had answered 1 to 4 s into the request, and the write had been sent and refused. The promise is for a time with no majority, so the test now demands any answer within 5 s then.
+The test first demanded every `no_quorum` within 5 s, and seed 42 failed that in the second hundred, at 7.1 s. In all five such cases that we traced, a majority had answered 1 to 4 s into the request, and the write had been sent and refused. The promise is for a time with no majority, so the test now spares a write that was sent, and also demands any answer within 5 s while two voters are away.
 On real processes a phone paid 26 times, once each, while three hosts and their relay were upgraded from a54737ec one at a time. A host that had been downgraded again cost it 1.6 s, once. A forgetting's mark travels in letters.
 The first reader's findings are closed as its table says, but for the replayed calls above. No browser was tried.
 

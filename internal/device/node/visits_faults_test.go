@@ -32,10 +32,25 @@ type tillRoll struct {
 	acknowledged, numbered atomic.Int64
 	// outage is since when two of the voters have been away, or nil.
 	outage atomic.Pointer[time.Time]
+	// sent has the programs that have left their devices, which takes a majority's word.
+	sent sync.Map
 
 	mu sync.Mutex
 	// told says of each payment's number whether it has committed. One in doubt is missing.
 	told map[int64]bool
+}
+
+// tillTap notes what a device sends.
+type tillTap struct {
+	link.Network
+	roll *tillRoll
+}
+
+func (t tillTap) Send(to ids.Device, m link.Message) {
+	for _, tx := range envelopeOf(m.Data).GetSubmit().GetTransactions() {
+		t.roll.sent.Store(string(tx.GetProgram()), true)
+	}
+	t.Network.Send(to, m)
 }
 
 func (r *tillRoll) tell(number int64, committed bool) {
@@ -68,7 +83,8 @@ func (r *tillRoll) pay(ctx context.Context, phone *device, shape int) error {
 		}).Stop()
 	}
 	_, err := phone.strand().Submit(ctx, strand.Request{Program: program})
-	if took := time.Since(began); took > 30*time.Second {
+	_, sent := r.sent.Load(string(program))
+	if took := time.Since(began); took > 30*time.Second || errors.Is(err, failure.NoQuorum) && !sent && took > 5*time.Second {
 		r.Errorf("payment %d took %v: %v", number, took, err)
 	}
 	if !errors.Is(err, failure.UnknownOutcome) {
@@ -181,10 +197,12 @@ func TestWokenPhonesAreToldTheTruthWhateverFails(t *testing.T) {
 	for seed := range *visitSeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			runWorld(t, 3, func(w *world) {
+				r := &tillRoll{world: w, told: map[int64]bool{}}
+				w.tap = func(n link.Network) link.Network { return tillTap{n, r} }
 				voters, phone := w.foundWithPayee(3)
 				phones := []*device{phone, w.admit(voters[0], w.newNode(), "write"), w.admitWithoutCopy(voters[0]), w.admitWithoutCopy(voters[0])}
 				voters[0].mustExec("CREATE TABLE paid(number)")
-				r, end := &tillRoll{world: w, told: map[int64]bool{}}, time.Now().Add(4*time.Minute)
+				end := time.Now().Add(4 * time.Minute)
 				queued := make([]map[string]int64, len(phones))
 				var shopping sync.WaitGroup
 				for i, phone := range phones {
