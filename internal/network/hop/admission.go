@@ -29,6 +29,9 @@ func ParseMark(b []byte) (Mark, bool) {
 	return Mark(binary.BigEndian.Uint32(b)), true
 }
 
+// Nudge is a mark with no number. It asks a host to show that it reads, by any packet.
+var Nudge = Frame{Type: TypeMark}
+
 // Grant lets so many visits follow the latest mark that a host has read. Each replaces the last, so a lost one does no harm.
 type Grant struct {
 	Read   Mark

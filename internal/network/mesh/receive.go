@@ -28,7 +28,7 @@ func (m *Mesh) receive(packets []datagram.Packet) {
 	var caller ids.Device // of the last frame
 	fromRelay := func(at *relayconn.Conn, f hop.Frame) {
 		if f.Type == hop.TypeMark {
-			at.Marked(f.Body, !caller.IsZero() && !m.directory.knows(caller))
+			at.Marked(now, f.Body, !caller.IsZero() && !m.directory.knows(caller))
 		} else {
 			m.receiveFrame(now, at, f)
 		}

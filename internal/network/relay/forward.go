@@ -257,7 +257,7 @@ func (t *turn) deliver(to *guest, f *hop.Frame, mark *hop.Mark) {
 		observe.Sent(f.Class.String(), len(f.Body))
 	}
 	if t.send(to, f); mark != nil {
-		t.sendMark(to, *mark)
+		t.sendAtOnce(to, mark.Frame())
 	}
 }
 

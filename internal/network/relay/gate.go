@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"cmp"
 	"hash/maphash"
 	"math/rand/v2"
 	"slices"
@@ -22,6 +23,8 @@ const (
 	heldAsks = 4
 	// silentAsks is how many a host that sends nothing is given.
 	silentAsks = 8
+	// nudgeAfter is how long it may leave one unanswered before it is told to speak.
+	nudgeAfter = timing.LineWait / 3
 	// visitsAtOnce is how many of a connection's visits are remembered. One that is forgotten only needs credit again.
 	visitsAtOnce = 64
 )
@@ -64,10 +67,11 @@ type host struct {
 	count, limit hop.Mark
 	grantedAt    atomic.Int64
 	markedAt     time.Time
-	// So many asks have come since it was last heard, the first at askedAt.
-	unanswered int
-	askedAt    time.Time
-	line       line
+	// So many asks have come since it was last heard, the first at askedAt. It was first told to speak at
+	// doubtedAt, and last at nudgedAt.
+	unanswered                   int
+	askedAt, doubtedAt, nudgedAt time.Time
+	line                         line
 }
 
 func (h *host) isPressed(now time.Time) bool {
@@ -78,12 +82,21 @@ func (h *host) hasCredit(now time.Time) bool { return !h.isPressed(now) || int32
 
 // standsStill counts an ask, and reports whether the host has let many go by in silence. It may have stalled or died, so nothing
 // can be said of it. But whatever piled up in its socket would be read too late, and ahead of fresh asks.
-func (g *guest) standsStill(now time.Time) bool {
+// Junk and lost asks go unanswered too, so only a host that has also ignored a nudge counts as silent.
+func (t *turn) standsStill(g *guest) bool {
 	if g.heard.Load() >= g.askedAt.UnixNano() || g.unanswered == 0 {
-		g.unanswered, g.askedAt = 0, now
+		g.unanswered, g.askedAt, g.doubtedAt, g.nudgedAt = 0, t.now, time.Time{}, time.Time{}
 	}
 	g.unanswered++
-	return g.unanswered > silentAsks && now.Sub(g.askedAt) > timing.LineWait
+	silence := t.now.Sub(g.askedAt)
+	if g.unanswered < silentAsks && silence < nudgeAfter {
+		return false
+	}
+	if t.now.Sub(g.nudgedAt) >= min(max(silence/4, nudgeAfter), timing.GrantLife) { // these pile up as well
+		g.doubtedAt, g.nudgedAt = cmp.Or(g.doubtedAt, t.now), t.now
+		t.sendAtOnce(g, hop.Nudge)
+	}
+	return g.unanswered > silentAsks && t.now.Sub(g.doubtedAt) > timing.LineWait-nudgeAfter
 }
 
 func (v *visit) isOver(now time.Time) bool {
@@ -120,7 +133,7 @@ func (t *turn) pass(from, to *guest, f *hop.Frame, asks bool, source fairshare.S
 			v.open, v.at = true, t.now
 		}
 		t.offer(from, to, f)
-	case t.now.Before(v.awayUntil) || to.standsStill(t.now) || len(v.held) == heldAsks || pressed && t.isRepeat(v, f):
+	case t.now.Before(v.awayUntil) || t.standsStill(to) || len(v.held) == heldAsks || pressed && t.isRepeat(v, f):
 		t.metrics.dropped[f.Class].Inc()
 		return
 	case v.open:
@@ -198,7 +211,7 @@ func (t *turn) serveLine(to *guest) {
 		delete(t.gate.lined, to)
 	} else if t.now.Sub(to.markedAt) > timing.LineWait/2 { // the last mark may have been lost, and the credit with it
 		to.markedAt = t.now
-		t.sendMark(to, to.count)
+		t.sendAtOnce(to, to.count.Frame())
 	}
 }
 
@@ -224,8 +237,8 @@ func (t *turn) tellToWait(v *visit, wait time.Duration) {
 	t.offer(v.to, v.from, &f)
 }
 
-func (t *turn) sendMark(to *guest, mark hop.Mark) {
-	f := mark.Frame()
+// sendAtOnce charges the cap for a frame that stands in no queue.
+func (t *turn) sendAtOnce(to *guest, f hop.Frame) {
 	t.shaper.charge(t.now, f.Size())
 	t.send(to, &f)
 }

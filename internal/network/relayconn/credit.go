@@ -77,11 +77,12 @@ func (s *Set) Unread(now time.Time) time.Duration {
 func (s *Set) Served() { s.pace.Earn(1.0 / packetsPerTurn) }
 
 // Marked takes a relay's mark. If that follows a stranger's frame, the visit costs the host little, and takes no turn.
-func (c *Conn) Marked(body []byte, stranger bool) {
+func (c *Conn) Marked(now time.Time, body []byte, stranger bool) {
 	mark, ok := hop.ParseMark(body)
 	news := int(int32(mark - c.read))
 	switch {
-	case !ok:
+	case !ok: // a [hop.Nudge]. A ping with no body draws no packet.
+		c.write(now, &hop.Frame{Type: hop.TypePing})
 		return
 	case news <= 0 && news > -1<<10:
 		if news == 0 {

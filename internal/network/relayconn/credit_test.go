@@ -42,7 +42,7 @@ func (p *pulled) run(lies int, strangers bool) {
 			for range credit {
 				if p.Pressed() {
 					p.visits[i]++
-					c.Marked((c.read + 1).Frame().Body, strangers && i == 0)
+					c.Marked(p.now, (c.read + 1).Frame().Body, strangers && i == 0)
 				}
 			}
 		}

@@ -1,0 +1,71 @@
+package mesh
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/lab/packetnet"
+	"github.com/strandline/strandline/internal/network/hop"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/relayconn"
+)
+
+// toRelay sends a frame as it is, through the device's only relay.
+func (d *device) toRelay(f hop.Frame) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.onlyRelay().Send(time.Now(), f)
+	d.kick()
+}
+
+func (d *device) onlyRelay() *relayconn.Conn {
+	for _, p := range d.peers.byID {
+		if at := p.relayInUse(); at != nil {
+			return at
+		}
+	}
+	panic("it has reached nobody")
+}
+
+// A relay gives a silent host no more asks, and an idle host has nothing to say until it is asked.
+func TestAnIdleHostIsNotShutOffByAsksThatItDidNotAnswer(t *testing.T) {
+	for name, ask := range map[string]func(t *testing.T, host, other *device){
+		"a stranger's junk": func(_ *testing.T, host, other *device) {
+			for i := range 10 {
+				other.toRelay(hop.Frame{Type: hop.TypeCall, Class: hop.Live, ToStorage: true, Device: host.id, Body: []byte{0xff, byte(i)}})
+			}
+		},
+		"calls lost in a moment's outage": func(t *testing.T, host, other *device) {
+			worldOf(t).SetFilter(func(_, to netip.AddrPort, _ []byte) bool { return to.Addr().String() != ownHost })
+			for range 10 {
+				other.Send(host.id, link.Message{Lane: link.Urgent, Data: []byte("pay")})
+				time.Sleep(20 * time.Millisecond)
+			}
+			time.Sleep(timing.LineWait)
+			worldOf(t).SetFilter(nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				_, addresses := startRelays(t, 1)
+				worldOf(t).SetLink(ownHost, packetnet.Link{Delay: 20 * time.Millisecond})
+				host := startDevice(t, "host", onOwnHost).join(addresses, true, "phone").awaitHomes(t, 1)
+				other := startDevice(t, "other", relayedOnly).join(addresses, false, "host")
+				phone := startDevice(t, "phone", relayedOnly).join(addresses, false, "host")
+				for range 8 { // so that not every round can end in a keepalive
+					phone.reach(t, host.id, 20*time.Second)
+					other.reach(t, host.id, 20*time.Second)
+					time.Sleep(time.Second)
+					ask(t, host, other)
+					time.Sleep(2 * timing.LineWait)
+					if took := phone.reach(t, host.id, 20*time.Second); took > timing.LineWait {
+						t.Errorf("the host was out of reach for %v", took)
+					}
+				}
+			})
+		})
+	}
+}
+
