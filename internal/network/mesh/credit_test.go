@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -69,3 +70,40 @@ func TestAnIdleHostIsNotShutOffByAsksThatItDidNotAnswer(t *testing.T) {
 	}
 }
 
+
+func TestAStrangersSessionTakesNoneOfAHostsCredit(t *testing.T) {
+	for name, areMembers := range map[string]bool{"members": true, "strangers": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				_, addresses := startRelays(t, 1)
+				worldOf(t).SetLink(ownHost, packetnet.Link{Delay: 5 * time.Millisecond})
+				host, members := startDevice(t, "host", onOwnHost).join(addresses, true).awaitHomes(t, 1), []string{"phone"}
+				var crowd []*device
+				for i := range 40 {
+					crowd = append(crowd, startDevice(t, fmt.Sprint(i), relayedOnly).join(addresses, false, "host"))
+					if crowd[i].reach(t, host.id, time.Second); areMembers {
+						members = append(members, fmt.Sprint(i))
+					}
+				}
+				host.join(addresses, true, members...)
+				time.Sleep(2 * timing.Visit)
+
+				// A member's call that nobody answers brings the host down to its least pace.
+				host.mu.Lock()
+				host.calls.incoming = []incomingCall{{caller: idOf("phone"), at: time.Now()}}
+				host.mu.Unlock()
+				for range 20 {
+					locked(host, func() bool { host.kick(); return true })
+					time.Sleep(50 * time.Millisecond)
+				}
+				for _, d := range crowd {
+					d.Send(host.id, link.Message{Lane: link.Urgent, Data: []byte("pay")})
+				}
+				time.Sleep(timing.LineWait)
+				if passed := len(host.inbox); (passed == len(crowd)) == areMembers {
+					t.Errorf("%d of %d got through", passed, len(crowd))
+				}
+			})
+		})
+	}
+}

@@ -25,15 +25,7 @@ func (m *Mesh) receive(packets []datagram.Packet) {
 	if m.awake == nil {
 		return
 	}
-	var caller ids.Device // of the last frame
-	fromRelay := func(at *relayconn.Conn, f hop.Frame) {
-		if f.Type == hop.TypeMark {
-			at.Marked(now, f.Body, !caller.IsZero() && !m.directory.knows(caller))
-		} else {
-			m.receiveFrame(now, at, f)
-		}
-		caller = f.Device
-	}
+	fromRelay := func(at *relayconn.Conn, f hop.Frame) { m.receiveFrame(now, at, f) }
 	if len(packets) > 0 {
 		m.relays.NoteRead(now, &packets[0])
 	}
@@ -89,12 +81,14 @@ func (m *Mesh) receiveFrame(now time.Time, at *relayconn.Conn, f hop.Frame) {
 		if m.absent(at, f); m.peers.byID[f.Device] != nil {
 			m.peers.byID[f.Device].visitAbsent(now, at)
 		}
+	case hop.TypeMark:
+		at.Marked(now, f.Body, !m.directory.knows(at.Sender))
 	case hop.TypeWait:
 		m.toldToWait(now, at, f)
 	case hop.TypeReply:
 		m.records.replied(at, f.Body)
 	case hop.TypeSend, hop.TypeCalled:
-		if f.Class == hop.Live {
+		if at.Sender = f.Device; f.Class == hop.Live {
 			m.relays.Served()
 		}
 		// No connection is 0, which in a route stands for one that has yet to be called.
@@ -112,6 +106,9 @@ func (m *Mesh) receivePacket(now time.Time, from route, f hop.Frame) {
 	c, named := m.circuitAt(index), f.Type == hop.TypeCalled
 	if c == nil && kind == session.KindData {
 		c = m.resumed(now, index)
+	}
+	if c != nil && !named && from.relay != nil {
+		from.relay.Sender = c.peer.id
 	}
 	switch {
 	case f.IsLetter():

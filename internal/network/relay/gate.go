@@ -151,7 +151,8 @@ func (t *turn) pass(from, to *guest, f *hop.Frame, asks bool, source fairshare.S
 		v.held = append(v.held, held)
 		t.serveLine(to)
 	}
-	if (pressed || t.shaper.isPressed()) && t.now.Sub(v.slowedAt) > timing.RelayWord/2 && v.awayUntil.IsZero() {
+	isSlow := pressed || to.silentFor(t.now) < timing.GrantLife && t.shaper.isPressed() // nobody speaks for a dead host
+	if isSlow && t.now.Sub(v.slowedAt) > timing.RelayWord/2 && v.awayUntil.IsZero() {
 		v.slowedAt = t.now
 		t.tellToWait(v, 0)
 	}

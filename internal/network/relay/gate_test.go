@@ -235,3 +235,29 @@ func TestAFullLinkRefusesNewcomersButNotStorage(t *testing.T) {
 		}
 	})
 }
+
+// A device that is told that a host is slow takes it for busy, and so would report a dead majority as an overload.
+func TestAFullLinkDoesNotCallADeadHostSlow(t *testing.T) {
+	withRelay(t, Config{Bandwidth: 1 << 20}, func(t *testing.T, r *rig) {
+		h, fellow, phone := r.host("host"), r.host("fellow"), r.visitor("phone")
+		h.send(fellow.call())
+		phone.offer(h.call())
+		for _, isDead := range []bool{true, false} {
+			if time.Sleep(2 * timing.GrantLife); !isDead {
+				h.ping(true)
+			}
+			phone.send(callTo(fellow.visitor, 1)) // so that it needs no turn
+			r.shaper.mu.Lock()
+			for ago := time.Second; ago >= 0; ago -= 50 * time.Millisecond {
+				r.shaper.pace.Observe(time.Now().Add(-ago), time.Second)
+			}
+			r.shaper.mu.Unlock()
+			for _, v := range []*visitor{fellow.visitor, phone} {
+				v.take()
+				if v.send(h.call()); (len(v.told()) > 0) == isDead {
+					t.Errorf("whether the host is dead (%v) and whether it is called slow are the same", isDead)
+				}
+			}
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/pace"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/datagram"
@@ -28,6 +29,8 @@ const (
 
 // credit is one relay's.
 type credit struct {
+	// Sender is that of the latest frame that the relay has passed on, or zero if no session names it. A mark may follow in another packet.
+	Sender ids.Device
 	// read is the latest mark. So many of the visits up to it have yet to be given back.
 	read hop.Mark
 	owed int
