@@ -19,9 +19,12 @@ const (
 	Payments
 	// Feeds sends commits to devices that aren't waiting for them.
 	Feeds
+	// AwaitedCopies serves storage devices that are catching up, and begins first copies. In the line of feeds, each of a
+	// copy's requests would wait for a whole round of those, and could time out.
+	AwaitedCopies
 	// Queries runs live queries again.
 	Queries
-	// Copies serves devices that are catching up.
+	// Copies serves other devices that are catching up.
 	Copies
 	// Checkpoints begins to save pages.
 	Checkpoints
@@ -29,14 +32,14 @@ const (
 	classCount = iota
 )
 
-var classNames = [classCount]string{"consensus", "arrivals", "payments", "feeds", "queries", "copies", "checkpoints"}
+var classNames = [classCount]string{"consensus", "arrivals", "payments", "feeds", "awaited_copies", "queries", "copies", "checkpoints"}
 
 func (c Class) String() string { return classNames[c] }
 
 func (c Class) isSpare() bool { return c >= Feeds }
 
 // floorParts says what a class gets however busy those before it are: one part in so many of a core.
-var floorParts = [classCount]int64{Arrivals: 8, Payments: 8, Feeds: 16, Queries: 32, Copies: 32, Checkpoints: 32}
+var floorParts = [classCount]int64{Arrivals: 8, Payments: 8, Feeds: 16, AwaitedCopies: 16, Queries: 32, Copies: 32, Checkpoints: 32}
 
 const (
 	// A class claims its floor only once it has been passed over for so long.

@@ -3,6 +3,7 @@ package node_test
 import (
 	"errors"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -73,6 +74,30 @@ func TestASubscriberWaitsForSpareTimeAndSeeksNoOtherSource(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		if got := phone.strand().Status().Position; got != want || asked.Load() == nil {
 			c.Errorf("the phone is at %d, and not %d", got, want)
+		}
+	})
+}
+
+func TestACrowdsFeedsKeepNoVoterFromItsCopy(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		leader := c.leader()
+		away := c.devices[(slices.Index(c.devices, leader)+1)%3]
+		away.stop()
+		leader.mustExec("CREATE TABLE big(x)")
+		for range 6 {
+			leader.mustExec("INSERT INTO big VALUES (randomblob(900000))")
+		}
+		want := leader.mustExec(increment).Position
+		time.Sleep(11 * time.Minute) // until the log is trimmed
+		for _, voter := range c.devices {
+			if voter != away {
+				defer voter.crowd(loop.Feeds, 3*time.Second)()
+			}
+		}
+		time.Sleep(3 * time.Second)
+		away.start()
+		if time.Sleep(5 * time.Second); away.strand().Status().Position < want {
+			c.Error("the voter is still behind")
 		}
 	})
 }

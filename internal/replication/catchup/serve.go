@@ -138,7 +138,7 @@ func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb
 	// A strand waits for its storage members, and a person for a first copy. The rest have a replica that can be read meanwhile.
 	class := loop.Copies
 	if h.Pressing || r.GetOpen().GetEmpty() {
-		class = loop.Feeds
+		class = loop.AwaitedCopies
 	} else if r.GetOpen() != nil && r.GetOpen().GetResume() == nil && d.budget.LagOf(class) >= noRoomAfter {
 		return busy(d.putOff(time.Now())), nil
 	}
