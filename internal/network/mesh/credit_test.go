@@ -107,3 +107,22 @@ func TestAStrangersSessionTakesNoneOfAHostsCredit(t *testing.T) {
 		})
 	}
 }
+
+// The fellow may share just one of the host's strands, and anyone who founds a strand can supply one.
+func TestAFellowsSlowLinkHoldsNoneOfAHostsVisitorsBack(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 1)
+		host := startHub(t, "host", addresses, "server")
+		fellow := startDevice(t, "server", onOwnHost).becomeHub(addresses, "host")
+		worldOf(t).SetLink(ownHost, packetnet.Link{Delay: 5 * time.Millisecond})
+		fellow.reach(t, host.id, time.Second)
+		host.reach(t, fellow.id, time.Second)
+		for i := range 300 {
+			worldOf(t).SetLink(ownHost, packetnet.Link{Delay: time.Duration(5+min(2*i, 350)) * time.Millisecond})
+			host.Send(fellow.id, link.Message{Lane: link.Urgent, Data: []byte("?entries")})
+			if time.Sleep(20 * time.Millisecond); locked(host, host.relays.Pressed) {
+				t.Fatalf("the host is pressed after %d messages", i)
+			}
+		}
+	})
+}

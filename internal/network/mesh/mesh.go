@@ -98,7 +98,6 @@ type Mesh struct {
 	budget    session.Budget
 	schedule  schedule
 	calls     handshakes
-	fellows   fellows
 	records   records
 	counts    counts
 	own       ownAddresses

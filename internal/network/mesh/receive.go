@@ -160,7 +160,6 @@ func (c *circuit) receive(now time.Time, from route, packet []byte) {
 		p.bulkBytes += int64(len(packet))
 	}
 	if a.Acknowledged {
-		p.mesh.fellows.note(c)
 		p.mesh.relays.Retries.Earn()
 		p.mesh.relays.LateRetries.Earn()
 	}

@@ -137,16 +137,6 @@ func (s *Session) Spent() bool { return s.sealed >= maxPackets }
 // Estimate is what the present route's packets have shown. Bulk is left out, since relays queue it apart and drop it first.
 func (s *Session) Estimate() link.Estimate { return s.meter.Estimate }
 
-// Queueing is how much longer than its least the round trip of live packets now is.
-func (s *Session) Queueing() (wait time.Duration) {
-	for _, c := range s.senders[:Bulk] {
-		if c != nil && c.trip.measured && len(c.flying) > 0 {
-			wait = max(wait, min(c.trip.latest, c.trip.smoothed)-c.trip.least)
-		}
-	}
-	return wait
-}
-
 // Silence is how long the peer has owed an acknowledgement and shown no sign of hearing this side.
 func (s *Session) Silence(now time.Time) time.Duration {
 	if s.waiting.IsZero() {
