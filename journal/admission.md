@@ -73,6 +73,30 @@ Tallyfield, `gray` and the slices were not run for this entry.
 
 The test of the lying relay found that a probe for the way home slipped out during a wait. The tests of overflowing sockets found that a former voter, which the relay still let by, was never told that the host was slow.
 
+## What a second reader broke
+
+Each was found by reading, and has a test that failed before its fix.
+
+| Finding | What was done |
+|---|---|
+| **The rule for a silent host shut idle ones off.** Nine junk calls from anyone, or calls lost in half a second's outage, went unanswered. The relay then passed nothing, so the host had no cause to speak until its keepalive: 13 to 14 s in 15 rounds of 16 | The relay nudges a host first, and holds asks back only if that is ignored too. Letting one ask through now and then was considered, but a stranger could take each of those. `TestAnIdleHostIsNotShutOffByAsksThatItDidNotAnswer` |
+| **A stranger with a session took a host's credit.** Only calls name their sender, so a send counted as a member's visit: 11 of 40 passed, as of members | The session names the sender. That is kept for each relay, since a mark may come in a later batch. `TestAStrangersSessionTakesNoneOfAHostsCredit` |
+| **A relay with a full link called a dead host slow,** so a device would take a dead majority for a busy one | It says that only of a host that it has heard within 1 s. `TestAFullLinkDoesNotCallADeadHostSlow` |
+| **One slow fellow pressed a whole host,** if no other was being written to. Any one strand could supply it | The wait to fellows (fff94fb9) is gone. `TestAFellowsSlowLinkHoldsNoneOfAHostsVisitorsBack` |
+
+We first counted a fellow's queue only behind a relay that said that its link was full. But voters' frames are no asks, so a relay seldom tells them that, and the pulse was no worse for it. These are seeds 1 to 4, four runs at a time on four shared cores, and all have the first three fixes.
+
+| The wait to fellows | Goodput, % of the offered | Answered, % | In the next 5 s, % |
+|---|---|---|---|
+| As it was | 29, 58, 44, 54 | 52, 75, 71, 77 | 63, 100, 96, 99 |
+| Only behind a full relay | 44, 59, 33, 57 | 70, 77, 63, 77 | 99, 99, 98, 100 |
+| None | 49, 48, 56, 51 | 76, 69, 77, 77 | 100, 100, 100, 100 |
+
+The last row ran later, beside other work, so it shows no more than that the signal is not needed.
+
+`strandlab upgrade --gap 500ms --rate 400` passed once before these fixes, with no violation. It presses no host, so mixed releases under pressure have only their unit tests. Browsers under pressure were not tried.
+By reading, a relay's table of hosts' fellows can be overwritten by a flood of calls to absent devices. A restarting voter then stands in line as a visitor until its fellow next calls it. That is not mended.
+
 ## A stall
 
 The model's three hosts were stalled for 2 s at the usual load. They never recovered, though the pace fell to nothing: voters' sessions resend in bursts, which took 8 kB a payment offered, and that alone kept the sockets 3 s behind.

@@ -92,5 +92,8 @@ The list is the node's and not the tenure's, since an idle strand is closed long
 
 - A source that was reopened never fed its subscribers, since "no time" had come to mean "never" where it had meant "now". `TestADormantStrandKeepsItsSubscribers` found it.
 - Closing a strand waited for its feed's last step, and so for spare time, while payments waited for the strand. A task that is being closed now goes first.
+- A second reader found that a returning voter's copy stood in the line of feeds, so each request waited a whole round. For 5 MB on the virtual clock, 0.8 s became 37 s behind a line of 3 s, and it had not ended after three minutes behind one of 12 s. A storage device's join fared alike.
+  In a class of their own both take about a second behind either. That class comes after feeds, so that a large copy doesn't cut those to their floor. (`TestACrowdsFeedsKeepNoVoterFromItsCopy`)
+  Behind the same lines, reading one's own writes, a woken phone's fresh read, a removal's way to members and closing a node each took under a second.
 
 **Open:** `TestALeaderWithASlowLinkSoonCostsPaymentsNothing/30_kB_a_second` sometimes has a p99 of 5 s, with no change of leader. That was 1 run of 195 before the change to kicks, and 2 of 140 after it. Both builds have the classes, and we didn't find the cause.

@@ -631,7 +631,7 @@ That reader also judged the forms that earlier second readers had written in pla
 | Change | Verdict |
 |---|---|
 | `TestAWriteThatLosesItsRelayOnTheWayIsInDoubtAndHoldsNoOtherThere` forbade any warning with the word "disk". A new warning names the relays, and offers `--trust-disk`. The test now demands that one, and forbids any other with the word | Not yet read |
-| `TestAMachineThatIsResumedTwiceRepeatsNoNonceAtARelay` was expected to fail, and now demands that no nonce repeats. `TestPacketOfAnotherVersionIsToldThisOne` and `TestRelayOfAnotherVersionIsExplained` used version 3 as the unknown one, and now use 4 | Not yet read |
+| `TestAMachineThatIsResumedTwiceRepeatsNoNonceAtARelay` was expected to fail, and now demands that no nonce repeats. `TestPacketOfAnotherVersionIsToldThisOne` and `TestRelayOfAnotherVersionIsExplained` used version 3 as the unknown one, and now use 4 | As strict. The first now seals with one key, counter and clock on both sides, and the others only name the next unknown version |
 | `TestBackgroundWorkLeavesMostOfThePool` demanded that exactly 682 live queries run at once, which took 2 GB. `TestFewLiveQueriesRunAtOnceAndSlowOnesDelayNoQuickOne` replaces it: at most 32 at once, all finish, and a quick one never waits | Stricter. The bound falls from 682 to 32, all must still finish, and the quick query's wait is a new demand |
 | `TestLiveQueriesTakeTurnsThatNoneCanKeep` demanded that a short live query run with no turn. Every run now waits behind payments, so it demands that even `SELECT 1` waits, where it asked that of a scan | As strict, of a rule that was changed on purpose. A scan must still get past three endless queries, and the turn be given back |
 | `TestBusyHostsRecoverSoonAfterOneOfThemHasRestarted` and `TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded` were expected to fail. With letters both pass, and they now demand over nine tenths of the share before. Their loads are unchanged | The first is stricter. The second had become empty, since twice the usual load no longer fills the relays (next row). Its peak is now four times too, and it passes |
@@ -661,9 +661,9 @@ That reader also judged the forms that earlier second readers had written in pla
 | The known issue `core/trusted-disk-waits-after-relay-move` passes, and is deleted. `TestATrustedDiskVotesThoughItWasOffWhileTheRelayChanged` tells its story, and demands the commit | Not yet read |
 | `TestAStoringPhoneVouchesForItsDiskOnlyIfItsAppSaysSo` closed the phone cleanly, which now seals. Its two stories close it while the relay is down, and demand what they did. A third demands that a sealed phone votes | Not yet read |
 | `vouch.txtar` kills the node that must then wait, where it stopped it cleanly. It also demands that a clean stop needs no word | Not yet read |
-| `TestDropCutsRequestsThatAreWaiting` and `TestPagesGoUncompressedOnlyWhenWorkersAreScarce` occupied the donor's own workers, which are gone. They now occupy the one core of a stand-in for the budget, with the same timing and demands | Not yet read |
+| `TestDropCutsRequestsThatAreWaiting` and `TestPagesGoUncompressedOnlyWhenWorkersAreScarce` occupied the donor's own workers, which are gone. They now occupy the one core of a stand-in for the budget, with the same timing and demands | As strict. Only the thing that is occupied has changed |
 | `TestAWokenPhonePaysInAFewPacketsAndAsQuicklyWithAFollowerDead` allowed 6 packets, and failed one run in nine: where the keys put three voters at three relays and the phone asks all, a letter and a reply for each and for the payment are 8. It now allows those 8 | Looser by two packets, which the protocol needs in that case. Its wait is unchanged, and the mesh's own test still demands an exact count |
-| The courier's transcript `no_quorum.txt` had a search at a crowded relay end with `no_quorum` after 4.6 s. That case is now two: a write that was kept from asking gets `overloaded` after 4 s, and one that was let through gets `no_quorum` | Not yet read |
+| The courier's transcript `no_quorum.txt` had a search at a crowded relay end with `no_quorum` after 4.6 s. That case is now two: a write that was kept from asking gets `overloaded` after 4 s, and one that was let through gets `no_quorum` | As strict. Both refusals are final, and come sooner |
 
 ### The transport
 
@@ -673,7 +673,7 @@ That reader also judged the forms that earlier second readers had written in pla
 | The lane in `TestEachStrandsMessagesArriveOnceAndInOrder` reports its unsent bytes, where it counted messages. The test demands the same | Not yet read |
 | `gray` has two more cases, `leader:uplink` and `relay:large-loss`. The others draw the same faults from each seed, but for a bare `leader`, `follower` or `relay` | Not yet read |
 | `TestAWindowHasItsTransactionsLimits` gave every case 1 s, so under the race detector those that must run out of memory ran out of time first. Only the cases about time have that limit now. Each demands the same error | Not yet read |
-| CI's `pulse` step also demands that 70% are answered as soon as the pulse ends, where 8% were. Its 99% is still expected to fail | Not yet read |
-| `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` is new. As first written it demanded 90% within a second, 5 s after twice the load, a restart and a stall. Runs gave 83 to 100% for the first two, and it demands 80%. After the stall they gave 0%, and 64 to 82% after 15 s. That part was left out of one commit. It is now expected to fail at 5 s, and demands 50% at 20 s | Not yet read |
+| CI's `pulse` step also demands that 70% are answered as soon as the pulse ends, where 8% were. Its 99% is still expected to fail | Stricter. One run in four gave 63% while hosts were paced by their fellows, and the eight since gave 97% or more |
+| `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` is new. As first written it demanded 90% within a second, 5 s after twice the load, a restart and a stall. Runs gave 83 to 100% for the first two, and it demands 80%. After the stall they gave 0%, and 64 to 82% after 15 s. That part was left out of one commit. It is now expected to fail at 5 s, and demands 50% at 20 s | **Looser than first written,** and not because the test was wrong. Its least share of the crowd also fell, from 45% to 40%. 90% is met in only some runs, so the test guards against a collapse and does not show the target. The README lists the miss |
 | `TestALiveQueryIsSentOnlyWhatHasChanged` allowed one change 2,500 bytes, and failed 6 runs of 60: its rows are random, and a piece may have 4,096. That change may now cost two such pieces more, and 40 further changes must average under 2,500 | Not yet read |
 | `TestWokenPhonesAreToldTheTruthWhateverFails` demanded every `no_quorum` within 5 s, which seed 42 failed after a majority had answered in the midst of the request. It now demands any answer within 5 s while two voters are away, from 2 s after they went, and within 30 s otherwise. Its faults, load and seeds are unchanged | That form was not as strict: a request in an outage's first 2 s, or while links failed, could get `no_quorum` after up to 30 s. As the reader asked, the old limit is back for every write but one that was sent to a leader. That last form is not yet read |
