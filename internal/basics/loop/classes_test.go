@@ -33,7 +33,7 @@ func TestClassesRunInOrderOfUrgency(t *testing.T) {
 	withCores(t, 1, func(t *testing.T, l *Loop) {
 		var ran []Class
 		l.NewTask(func() {
-			for _, c := range []Class{Checkpoints, Feeds, Consensus, Copies, Payments, Arrivals, Queries} {
+			for _, c := range []Class{Checkpoints, Feeds, Consensus, Copies, Payments, AwaitedCopies, Arrivals, Queries} {
 				l.NewTask(func() { ran = append(ran, c) }).In(c).Kick()
 			}
 		}).Kick()
