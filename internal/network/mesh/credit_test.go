@@ -70,7 +70,6 @@ func TestAnIdleHostIsNotShutOffByAsksThatItDidNotAnswer(t *testing.T) {
 	}
 }
 
-
 func TestAStrangersSessionTakesNoneOfAHostsCredit(t *testing.T) {
 	for name, areMembers := range map[string]bool{"members": true, "strangers": false} {
 		t.Run(name, func(t *testing.T) {
