@@ -156,8 +156,10 @@ func TestADiskThatGoesBackToASpentSealIsRefused(t *testing.T) {
 func TestTheMachinesMemoryDoesNotProveASealedDisk(t *testing.T) {
 	runRelayed(t, 3, nil, func(c *cluster, r *relays) {
 		c.devices[0].crash()
+		r.setDown(2, true) // so the seal doesn't name it, and its mark is all that a kill would need
 		c.devices[1].stop()
-		r.setDown(0, true)
+		r.setAllDown(true)
+		r.setDown(2, false)
 		c.devices[1].start()
 		time.Sleep(time.Minute)
 		c.devices[2].wantNoQuorum()
@@ -346,5 +348,80 @@ func TestASealLeavesAnOnlyVotersSeatToItsOwnProofs(t *testing.T) {
 		if time.Sleep(time.Minute); commit() == nil {
 			c.Fatal("it has committed after a reboot, without the word of a relay that may have witnessed more")
 		}
+	})
+}
+
+// A stop and a start on one machine need one relay, as a kill does.
+func TestACleanRestartWithNoRebootOutlastsAVoterAndARelay(t *testing.T) {
+	runRelayed(t, 3, nil, func(c *cluster, r *relays) {
+		holder, victim, laggard := c.devices[0], c.devices[1], c.devices[2]
+		laggard.killProcess()
+		victim.stop()
+		sealed, rollRelaysBack, rollTwoBack := victim.snapshot(), r.snapshot(), r.snapshotOf(2)
+		r.setDown(2, true)
+		victim.start()
+		time.Sleep(5 * time.Second)
+		holder.mustExec(increment)
+
+		r.setDown(2, false) // it is still spent there, so this relay alone can refuse a rollback
+		time.Sleep(2 * time.Minute)
+		holder.crash()
+		victim.crash()
+		victim.fs = sealed
+		r.keepingRegisters(rollRelaysBack)
+		rollTwoBack()
+		laggard.start()
+		victim.start()
+		time.Sleep(time.Minute)
+		laggard.wantNoQuorum()
+	})
+}
+
+// Two relays hand the seal out again, and the third is silent. A restart must not make that enough.
+func TestARestartLendsARolledBackDiskNoProof(t *testing.T) {
+	runRelayed(t, 3, nil, func(c *cluster, r *relays) {
+		holder, victim, laggard := c.devices[0], c.devices[1], c.devices[2]
+		laggard.killProcess()
+		victim.shutDown()
+		sealed, rollRelaysBack := victim.snapshot(), r.snapshot()
+		victim.start()
+		holder.mustExec(increment)
+		holder.crash()
+		victim.crash()
+		victim.fs = sealed
+		rollRelaysBack()
+		r.setDown(2, true)
+		laggard.start()
+		for _, end := range []func(){victim.killProcess, victim.stop, victim.stop} {
+			victim.start()
+			time.Sleep(time.Minute)
+			laggard.wantNoQuorum()
+			end()
+		}
+	})
+}
+
+// A clone has spent the seal. Two relays have forgotten that, and the machine's memory proves the original.
+func TestOneRelaysRefusalStopsARestartWithNoReboot(t *testing.T) {
+	runRelayed(t, 3, nil, func(c *cluster, r *relays) {
+		holder, victim, laggard := c.devices[0], c.devices[1], c.devices[2]
+		laggard.killProcess()
+		victim.stop()
+		original, memory, rollRelaysBack, rollTwoBack := victim.snapshot(), victim.slate.Clone(), r.snapshot(), r.snapshotOf(2)
+		victim.fs = victim.snapshot()
+		victim.start()
+		holder.mustExec(increment)
+		holder.crash()
+		victim.crash()
+		victim.killedAt(original, memory)
+		r.keepingRegisters(rollRelaysBack)
+		rollTwoBack()
+		r.setDown(2, true)
+		laggard.start()
+		victim.start()
+		time.Sleep(10 * oneWay) // so its refusal comes last
+		r.setDown(2, false)
+		time.Sleep(time.Minute)
+		laggard.wantNoQuorum()
 	})
 }

@@ -26,6 +26,7 @@ var (
 	oneLiar   = within(func(b *Bounds) { b.Relays, b.Liars = 3, 1 })
 	twoSeals  = within(func(b *Bounds) { b.Relays, b.Seals = 2, 2 })
 	slate     = within(func(b *Bounds) { b.Lean, b.Runs, b.Tears, b.Clones = false, 1, 1, true })
+	silence   = within(func(b *Bounds) { b.Lean, b.Runs, b.Relays, b.Liars = false, 1, 3, 1 })
 	tornStop  = within(func(b *Bounds) { b.Lean, b.Runs, b.Tears, b.Faults, b.Snaps = false, 1, 1, 2, 2 })
 )
 
@@ -45,6 +46,8 @@ func TestTheRuleLosesNothing(t *testing.T) {
 		{"clones", false, Rule{}, clones, usual},
 		{"clones, and two relays lie", false, Rule{}, within(func(b *Bounds) { b.Relays, b.Liars, b.Clones = 3, 2, true }), usual},
 		{"the machine's memory", false, Rule{}, slate, usual},
+		{"the machine's memory, a liar and a silent relay", false, Rule{}, silence, usual},
+		{"the machine's memory, clones and a silent relay", false, Rule{}, within(func(b *Bounds) { b.Lean, b.Runs, b.Relays, b.Clones = false, 1, 2, true }), usual},
 		{"a stop is cut short", false, Rule{}, tornStop, usual},
 		{"three terms", false, Rule{}, within(func(b *Bounds) { b.Stands, b.Terms, b.Log = 2, 3, 2 }), usual},
 		{"a message is delayed", false, Rule{}, within(func(b *Bounds) { b.Holds = 1 }), usual},
@@ -68,7 +71,7 @@ func TestTheRuleLosesNothing(t *testing.T) {
 	}
 }
 
-// Each weaker rule is searched within bounds in which the whole rule is safe. The last two rows are the limits that the manual states.
+// Each weaker rule is searched within bounds in which the whole rule is safe. The last three rows are the limits that the manual states.
 func TestEachWeakerRuleLosesSomething(t *testing.T) {
 	for _, c := range []struct {
 		name  string
@@ -90,6 +93,7 @@ func TestEachWeakerRuleLosesSomething(t *testing.T) {
 		{"lifting the floor", true, Rule{DropFloor: true}, twoSeals},
 		{"ignoring claims", true, Rule{NoClaims: true}, clones},
 		{"every named relay lies", true, Rule{}, within(func(b *Bounds) { b.Relays, b.Liars = 2, 2 })},
+		{"every relay that answers a restart lies", true, Rule{AnyAnswer: true}, silence},
 		{"a vouched run has yet to spend its seal", true, Rule{Vouch: true}, rollbacks},
 	} {
 		t.Run(c.name, func(t *testing.T) {

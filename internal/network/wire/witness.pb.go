@@ -233,7 +233,9 @@ type Sealing struct {
 	// Deposits that can prove nothing for this disk, but could for an earlier state of it.
 	Leftovers []*Deposit `protobuf:"bytes,4,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
 	// A seat has spoken on its operator's word while one of all those was unspent.
-	Vouched       bool `protobuf:"varint,5,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	Vouched bool `protobuf:"varint,5,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	// The incarnation that the stop began. It needs only the relays that answer.
+	Successor     uint64 `protobuf:"fixed64,6,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +303,13 @@ func (x *Sealing) GetVouched() bool {
 		return x.Vouched
 	}
 	return false
+}
+
+func (x *Sealing) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
 }
 
 // Deposit is a number that a node has left in its register at a relay.
@@ -995,13 +1004,14 @@ const file_strandline_wire_witness_proto_rawDesc = "" +
 	"\x05Start\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x122\n" +
-	"\asealing\x18\x03 \x01(\v2\x18.strandline.wire.SealingR\asealing\"\xce\x01\n" +
+	"\asealing\x18\x03 \x01(\v2\x18.strandline.wire.SealingR\asealing\"\xec\x01\n" +
 	"\aSealing\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x124\n" +
 	"\bdeposits\x18\x02 \x03(\v2\x18.strandline.wire.DepositR\bdeposits\x12\x19\n" +
 	"\bspent_by\x18\x03 \x01(\x06R\aspentBy\x126\n" +
 	"\tleftovers\x18\x04 \x03(\v2\x18.strandline.wire.DepositR\tleftovers\x12\x18\n" +
-	"\avouched\x18\x05 \x01(\bR\avouched\"7\n" +
+	"\avouched\x18\x05 \x01(\bR\avouched\x12\x1c\n" +
+	"\tsuccessor\x18\x06 \x01(\x06R\tsuccessor\"7\n" +
 	"\aDeposit\x12\x14\n" +
 	"\x05relay\x18\x01 \x01(\tR\x05relay\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x06R\x06number\"\xcb\x04\n" +

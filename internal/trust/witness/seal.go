@@ -39,6 +39,10 @@ import (
 // A copy that claims a seat instead is a clone, and the claims stop the sealed disk as they stop any original.
 // A majority of the relays would not do, since two majorities may share only one that lies. internal/lab/reboots is the model.
 //
+// A disk that the slate has proved ever since the stop is the very one that was sealed, as it would be after a kill. It
+// goes on without a relay that stays silent, once another has handed the seal back: that one now refuses every copy.
+// It then stands where it would if the silent relay had gone down before the stop, and so had not been named.
+//
 // The operator's word lets a seat speak while its seal is unspent, and a rollback to that seal would then pass.
 // So a deposit is never forgotten while its relay may still hold it: each run goes on trying to spend it.
 
@@ -92,6 +96,24 @@ func (s *sealing) note(d *wire.Deposit, spent bool, incarnation uint64) {
 	s.state.Vouched = s.state.GetVouched() && len(s.unspent()) > 0
 }
 
+// isBegun reports whether a relay has handed the seal back to this run, or none need.
+func (s *sealing) isBegun() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.spent) > 0 || len(s.state.GetDeposits()) == 0
+}
+
+// forgoSilent counts a seal that no relay has refused as spent, and reports whether it was still open.
+func (s *sealing) forgoSilent(incarnation uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.state.GetDeposits()) == 0 {
+		return false
+	}
+	s.state.Leftovers, s.state.Deposits, s.state.SpentBy = s.unspent(), nil, incarnation
+	return true
+}
+
 // isOpen reports whether the seal may yet be spent.
 func (s *sealing) isOpen() bool {
 	s.mu.Lock()
@@ -114,7 +136,11 @@ func (w *Witness) registerSecret() [32]byte {
 func (m *marks) startSpending() {
 	s := &m.w.sealing
 	var unspent []*wire.Deposit
-	task.Locked(&s.mu, func() { unspent = s.unspent() })
+	var successor uint64
+	task.Locked(&s.mu, func() { unspent, successor = s.unspent(), s.state.GetSuccessor() })
+	if successor == m.w.Incarnation() {
+		m.askers.Go(m.outlastSilent)
+	}
 	for _, d := range unspent {
 		m.askers.Go(func() { m.spend(d) })
 	}
@@ -126,6 +152,20 @@ func (m *marks) startSpending() {
 	})
 }
 
+// outlastSilent gives the other relays their time from the first one's answer, which shows that the network works.
+func (m *marks) outlastSilent() {
+	s := &m.w.sealing
+	if m.heard.Until(m.ctx, s.isBegun) == nil && s.isOpen() && task.Sleep(m.ctx, m.patience()) && s.forgoSilent(m.w.Incarnation()) {
+		m.sealChanged()
+	}
+}
+
+func (m *marks) sealChanged() {
+	m.heard.Broadcast()
+	m.w.changed()
+	_ = m.w.saveStart(m.ctx) // without it, the next run asks again
+}
+
 // spend asks one relay until it answers. Any run of this incarnation gets the same answer, and no other can.
 func (m *marks) spend(d *wire.Deposit) {
 	w, online, own := m.w, m.online, d.GetNumber()^m.w.Incarnation()
@@ -133,9 +173,7 @@ func (m *marks) spend(d *wire.Deposit) {
 		held, err := m.network.Swap(m.ctx, w.registerSecret(), d.GetRelay(), d.GetNumber(), own)
 		if err == nil {
 			w.sealing.note(d, held == own, w.Incarnation())
-			m.heard.Broadcast()
-			w.changed()
-			_ = w.saveStart(m.ctx) // without it, the next run asks again
+			m.sealChanged()
 			return
 		}
 		longest := timing.OutageRetry
@@ -284,6 +322,7 @@ func (w *Witness) Seal(handOn func(batch *store.Batch, next uint64) error) error
 	seal.Vouched = s.state.GetVouched() && len(leftovers) > 0
 	s.mu.Unlock()
 	batch, next := w.disk.NewBatch(), ids.Nonce()
+	seal.Successor = next
 	if err := handOn(batch, next); err != nil {
 		return err
 	}
