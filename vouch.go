@@ -81,7 +81,7 @@ func (n *Node) sealFindings() []Finding {
 		Summary: fmt.Sprintf("This device votes on a person's word, and has yet to spend the seal of an earlier stop at %s. "+
 			"If its disk went back to that stop, that could pass unnoticed, and lose commits.", strings.Join(relayaddr.HostPorts(relays), ", ")),
 		Advice: "Bring those relays back, and the node spends it by itself. Until then, restore no snapshot of this disk. " +
-			"A relay that is gone for good can hand no seal out.",
+			"A relay that is gone for good can hand no seal out: take it out of `--relay` and of the strands' lists, and this warning ends.",
 	}}
 }
 

@@ -75,4 +75,4 @@ func (n *Node) seal() {
 }
 
 // ExposedSeal returns the relays at which the node has yet to spend a seal that its operator's word has bypassed.
-func (n *Node) ExposedSeal() []string { return n.device.Witness.Exposed() }
+func (n *Node) ExposedSeal() []string { return n.device.Witness.Exposed(n.config.Relays) }

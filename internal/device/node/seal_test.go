@@ -360,8 +360,10 @@ func TestACleanRestartWithNoRebootOutlastsAVoterAndARelay(t *testing.T) {
 		sealed, rollRelaysBack, rollTwoBack := victim.snapshot(), r.snapshot(), r.snapshotOf(2)
 		r.setDown(2, true)
 		victim.start()
-		time.Sleep(5 * time.Second)
-		holder.mustExec(increment)
+		began := time.Now()
+		if holder.mustExec(increment); time.Since(began) > 3*time.Second {
+			c.Error("the first commit took", time.Since(began))
+		}
 
 		r.setDown(2, false) // it is still spent there, so this relay alone can refuse a rollback
 		time.Sleep(2 * time.Minute)
@@ -423,5 +425,31 @@ func TestOneRelaysRefusalStopsARestartWithNoReboot(t *testing.T) {
 		r.setDown(2, false)
 		time.Sleep(time.Minute)
 		laggard.wantNoQuorum()
+	})
+}
+
+func TestTheWarningOfABypassedSealEndsWhenItsRelayIsGivenUp(t *testing.T) {
+	runWorld(t, 2, func(w *world) {
+		voters := w.foundWith(3)
+		admin, d := voters[0], voters[1]
+		w.list(admin, w.relays[1], nil)
+		time.Sleep(time.Minute)
+		w.powerOff(voters[2])
+		d.shutDown()
+		w.relays[0].kill()
+		d.adapt = w.connecting(d, w.relays[1])
+		d.start()
+		time.Sleep(time.Minute)
+		_, err := d.strand().Vouch(w.Context())
+		w.must(err)
+		admin.commitsWithin(time.Minute)
+		if d.node.ExposedSeal() == nil {
+			w.Fatal("it doesn't warn of a relay that may yet come back")
+		}
+		w.list(admin, w.relays[1], nil)
+		time.Sleep(time.Hour)
+		if exposed := d.node.ExposedSeal(); exposed != nil {
+			w.Fatalf("it still warns of %q", exposed)
+		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -136,9 +137,9 @@ func (w *Witness) registerSecret() [32]byte {
 func (m *marks) startSpending() {
 	s := &m.w.sealing
 	var unspent []*wire.Deposit
-	var successor uint64
-	task.Locked(&s.mu, func() { unspent, successor = s.unspent(), s.state.GetSuccessor() })
-	if successor == m.w.Incarnation() {
+	var resumed bool
+	task.Locked(&s.mu, func() { unspent, resumed = s.unspent(), s.state.GetSuccessor() == m.w.Incarnation() })
+	if resumed {
 		m.askers.Go(m.outlastSilent)
 	}
 	for _, d := range unspent {
@@ -148,6 +149,9 @@ func (m *marks) startSpending() {
 		defer close(s.decided)
 		ctx, cancel := context.WithTimeout(m.ctx, relayPatience)
 		defer cancel()
+		if resumed && m.heard.Until(ctx, s.isBegun) == nil {
+			ctx = m.ctx // the end is certain now, and nearer than that of a roll call that somebody misses
+		}
 		_ = m.heard.Until(ctx, func() bool { return !s.isOpen() }) // either way the wait is over
 	})
 }
@@ -247,14 +251,17 @@ func (w *Witness) Vouched(ctx context.Context) error {
 }
 
 // Exposed returns the addresses of the relays that may still hold a seal which the operator's word has bypassed.
-func (w *Witness) Exposed() []string {
+// One that is neither among the node's own nor listed by a strand has been given up, and would otherwise be named for ever.
+func (w *Witness) Exposed(own []string) []string {
+	var used Relays
+	task.Locked(&w.marks.mu, func() { used = RelaysOf(slices.AppendSeq(slices.Clone(own), maps.Keys(w.marks.relays))) })
 	s := &w.sealing
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.state.GetVouched() {
 		return nil
 	}
-	return relaysOf(s.unspent())
+	return relaysOf(slices.DeleteFunc(s.unspent(), func(d *wire.Deposit) bool { return !slices.Contains(used, keyOf(d.GetRelay())) }))
 }
 
 // deposit is step 2, at relays that are given best first.
