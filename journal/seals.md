@@ -81,6 +81,37 @@ It has not been built. It changes how votes are counted, and the model has no fi
 ## What it costs
 
 Commits pay nothing. A stop takes two round trips and a sync at each relay, beside its last mark, and 2 s if none answers. A start takes one.
-One wait is new: a clean restart with no reboot, while a voter is away, now needs the named relays (`TestTheMachinesMemoryDoesNotProveASealedDisk`). The slate and the seal can't both prove one seat.
+One wait is new: a clean restart with no reboot, while a voter is away, needs one of the named relays, where any relay of its strands would do (`TestTheMachinesMemoryDoesNotProveASealedDisk`). It also waits if one has lost the deposit meanwhile. The slate alone can't prove a seat that a seal could prove again.
 
 A host names only its own relays, since a guest could list one that lies or falls silent. A laptop names those of any strand that it stores, so one strand's relay can be trusted with another's seat, if no other answers.
+
+## What a second reader found
+
+**A restart that the last release survived stopped the strand.** At first a clean restart needed every named relay, even with no reboot. Three voters and three relays ran as real processes. One of each was killed, and a second voter was restarted.
+
+| Program | First commit |
+|---|---|
+| The last release | 2.1 to 2.3 s, in four runs |
+| With seals | None within 12 s |
+| Going on without a silent relay | 6.1 to 6.5 s, since a roll call had to fail first |
+| And holding roll calls back for that | 2.1 to 2.2 s, in three runs |
+
+So a start that the slate has proved ever since the stop needs one named relay, and no refusal from the others within their time. That relay then refuses every copy, and the silent ones are spent when they return.
+This has a price. Until then, only the relays that answered are trusted, and the guarantees say so. It is the position that the node would be in if the silent one had died before the stop.
+
+| Option | Why it lost |
+|---|---|
+| The slate alone | The seal stays whole, so a rollback to it passes though no relay lies |
+| A claim at the voters that are there | The sealed disk and the absent voter are a majority that never heard of it |
+| Any start that the slate proves | A rolled-back disk would only have to restart once (`TestARestartLendsARolledBackDiskNoProof`). So the seal names its successor |
+| Going on at the first answer | A slower relay may know that a clone has spent the seal (`TestOneRelaysRefusalStopsARestartWithNoReboot`) |
+
+The model has the new step. Its four searches with the slate are safe, in 39 million states, and it loses a commit if only liars answer.
+
+**The warning after `vouch` could never end.** A relay that is gone for good is the usual reason to vouch for a sealed disk, and `doctor` and the alert then named it for ever. They now stop once neither the node nor a strand lists it. The node goes on trying to spend there.
+The guarantees also ended that risk when any relay had heard from the node. The model needs every one, and they now say so.
+
+**What held.** Six writers paid through eight restarts and reboots of one voter, two of them into the last release and back, with a voter or a relay away in five. All 18,876 acknowledged payments were there once, on each voter.
+The tests fail with each of the simulator's four plants. Reading found no way to speak after a seal, to lose an acknowledged entry while following in doubt, or for a stranger to evict or swap a register.
+
+**Left as it is.** A relay reads its file only up to the first damaged record, so one bad byte takes its registers back as a rollback would. A run of the last release forgets unspent deposits, and so doesn't warn of them after `vouch`. A start that has spent its seal at only some relays loses it at the next reboot, and then needs the other voters.

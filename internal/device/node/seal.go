@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/witness"
 )
 
 // answersFor reports whether this run may speak for a seat, or could if its strand had been opened.
@@ -75,4 +76,20 @@ func (n *Node) seal() {
 }
 
 // ExposedSeal returns the relays at which the node has yet to spend a seal that its operator's word has bypassed.
-func (n *Node) ExposedSeal() []string { return n.device.Witness.Exposed(n.config.Relays) }
+// One that neither the node nor a strand lists has been given up, and would otherwise be named for ever.
+func (n *Node) ExposedSeal() (relays []string) {
+	exposed, listed := n.device.Witness.Exposed(), slices.Clone(n.config.Relays)
+	if exposed == nil {
+		return nil
+	}
+	for _, s := range n.heldStrands() {
+		listed = append(listed, s.membership.GetRelays()...)
+	}
+	used := witness.RelaysOf(listed)
+	for _, address := range exposed {
+		if slices.Contains(used, witness.RelaysOf([]string{address})[0]) {
+			relays = append(relays, address)
+		}
+	}
+	return relays
+}

@@ -446,8 +446,8 @@ func TestTheWarningOfABypassedSealEndsWhenItsRelayIsGivenUp(t *testing.T) {
 		if d.node.ExposedSeal() == nil {
 			w.Fatal("it doesn't warn of a relay that may yet come back")
 		}
-		w.list(admin, w.relays[1], nil)
-		time.Sleep(time.Hour)
+		w.list(admin, nil, w.relays[0])
+		time.Sleep(time.Minute)
 		if exposed := d.node.ExposedSeal(); exposed != nil {
 			w.Fatalf("it still warns of %q", exposed)
 		}

@@ -93,7 +93,7 @@ func TestEachWeakerRuleLosesSomething(t *testing.T) {
 		{"lifting the floor", true, Rule{DropFloor: true}, twoSeals},
 		{"ignoring claims", true, Rule{NoClaims: true}, clones},
 		{"every named relay lies", true, Rule{}, within(func(b *Bounds) { b.Relays, b.Liars = 2, 2 })},
-		{"every relay that answers a restart lies", true, Rule{AnyAnswer: true}, silence},
+		{"every relay that answers a restart lies", false, Rule{AnyAnswer: true}, silence},
 		{"a vouched run has yet to spend its seal", true, Rule{Vouch: true}, rollbacks},
 	} {
 		t.Run(c.name, func(t *testing.T) {

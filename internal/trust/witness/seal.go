@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -251,17 +250,14 @@ func (w *Witness) Vouched(ctx context.Context) error {
 }
 
 // Exposed returns the addresses of the relays that may still hold a seal which the operator's word has bypassed.
-// One that is neither among the node's own nor listed by a strand has been given up, and would otherwise be named for ever.
-func (w *Witness) Exposed(own []string) []string {
-	var used Relays
-	task.Locked(&w.marks.mu, func() { used = RelaysOf(slices.AppendSeq(slices.Clone(own), maps.Keys(w.marks.relays))) })
+func (w *Witness) Exposed() []string {
 	s := &w.sealing
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.state.GetVouched() {
 		return nil
 	}
-	return relaysOf(slices.DeleteFunc(s.unspent(), func(d *wire.Deposit) bool { return !slices.Contains(used, keyOf(d.GetRelay())) }))
+	return relaysOf(s.unspent())
 }
 
 // deposit is step 2, at relays that are given best first.
