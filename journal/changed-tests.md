@@ -655,12 +655,12 @@ That reader also judged the forms that earlier second readers had written in pla
 
 | Change | Verdict |
 |---|---|
-| `TestAnUpgradeFromTheFirstReleaseNeedsNeitherEveryVoterNorEveryRelay` makes its old folders by stopping today's program, which now leaves a seal that no such folder has. It takes the relays down before that stop, and not after. Its demands are the same | Not yet read |
-| The simulator's nodes have two relays, where they had one, and it draws three more changes: `outlastReboots`, and `useSealTwice` twice. `strandlab faults` draws `clean-reboots`, `sealed-rollback` and `sealed-clone`. So each seed now tells another story. No fault or check is gone | Not yet read |
-| The known issue `core/five-voters-wait-after-two-reboots` kills its two hosts, where it stopped them cleanly. That no longer waits, as `TestABareMajorityGoesOnThroughCleanReboots` demands | Not yet read |
-| The known issue `core/trusted-disk-waits-after-relay-move` passes, and is deleted. `TestATrustedDiskVotesThoughItWasOffWhileTheRelayChanged` tells its story, and demands the commit | Not yet read |
-| `TestAStoringPhoneVouchesForItsDiskOnlyIfItsAppSaysSo` closed the phone cleanly, which now seals. Its two stories close it while the relay is down, and demand what they did. A third demands that a sealed phone votes | Not yet read |
-| `vouch.txtar` kills the node that must then wait, where it stopped it cleanly. It also demands that a clean stop needs no word | Not yet read |
+| `TestAnUpgradeFromTheFirstReleaseNeedsNeitherEveryVoterNorEveryRelay` makes its old folders by stopping today's program, which now leaves a seal that no such folder has. It takes the relays down before that stop, and not after. Its demands are the same | Sound. That release left no seal, so the old story had become impossible |
+| The simulator's nodes have two relays, where they had one, and it draws three more changes: `outlastReboots`, and `useSealTwice` twice. `strandlab faults` draws `clean-reboots`, `sealed-rollback` and `sealed-clone`. So each seed now tells another story. No fault or check is gone | Sound. A rollback of the relays takes their registers back too. The earlier changes are each drawn a sixth less often |
+| The known issue `core/five-voters-wait-after-two-reboots` kills its two hosts, where it stopped them cleanly. That no longer waits, as `TestABareMajorityGoesOnThroughCleanReboots` demands | Sound. It still expects the commit, in the case that still waits |
+| The known issue `core/trusted-disk-waits-after-relay-move` passes, and is deleted. `TestATrustedDiskVotesThoughItWasOffWhileTheRelayChanged` tells its story, and demands the commit | Sound. It demands the same commit in the same minute, after a power cut, though on the virtual clock |
+| `TestAStoringPhoneVouchesForItsDiskOnlyIfItsAppSaysSo` closed the phone cleanly, which now seals. Its two stories close it while the relay is down, and demand what they did. A third demands that a sealed phone votes | Sound. The phone without proof must still be refused |
+| `vouch.txtar` kills the node that must then wait, where it stopped it cleanly. It also demands that a clean stop needs no word | Sound. Every earlier demand stands |
 | `TestDropCutsRequestsThatAreWaiting` and `TestPagesGoUncompressedOnlyWhenWorkersAreScarce` occupied the donor's own workers, which are gone. They now occupy the one core of a stand-in for the budget, with the same timing and demands | As strict. Only the thing that is occupied has changed |
 | `TestAWokenPhonePaysInAFewPacketsAndAsQuicklyWithAFollowerDead` allowed 6 packets, and failed one run in nine: where the keys put three voters at three relays and the phone asks all, a letter and a reply for each and for the payment are 8. It now allows those 8 | Looser by two packets, which the protocol needs in that case. Its wait is unchanged, and the mesh's own test still demands an exact count |
 | The courier's transcript `no_quorum.txt` had a search at a crowded relay end with `no_quorum` after 4.6 s. That case is now two: a write that was kept from asking gets `overloaded` after 4 s, and one that was let through gets `no_quorum` | As strict. Both refusals are final, and come sooner |
@@ -677,3 +677,4 @@ That reader also judged the forms that earlier second readers had written in pla
 | `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` is new. As first written it demanded 90% within a second, 5 s after twice the load, a restart and a stall. Runs gave 83 to 100% for the first two, and it demands 80%. After the stall they gave 0%, and 64 to 82% after 15 s. That part was left out of one commit. It is now expected to fail at 5 s, and demands 50% at 20 s | **Looser than first written,** and not because the test was wrong. Its least share of the crowd also fell, from 45% to 40%. 90% is met in only some runs, so the test guards against a collapse and does not show the target. The README lists the miss |
 | `TestALiveQueryIsSentOnlyWhatHasChanged` allowed one change 2,500 bytes, and failed 6 runs of 60: its rows are random, and a piece may have 4,096. That change may now cost two such pieces more, and 40 further changes must average under 2,500 | Not yet read |
 | `TestWokenPhonesAreToldTheTruthWhateverFails` demanded every `no_quorum` within 5 s, which seed 42 failed after a majority had answered in the midst of the request. It now demands any answer within 5 s while two voters are away, from 2 s after they went, and within 30 s otherwise. Its faults, load and seeds are unchanged | That form was not as strict: a request in an outage's first 2 s, or while links failed, could get `no_quorum` after up to 30 s. As the reader asked, the old limit is back for every write but one that was sent to a leader. That last form is not yet read |
+| `TestTheMachinesMemoryDoesNotProveASealedDisk` demanded that a clean restart with no reboot wait for one silent relay of three, which the last release did not. Now every relay of the seal is silent, while another shows the mark. Its demands are the same, and it still fails with the plant `slate-proves-sealed`. `TestACleanRestartWithNoRebootOutlastsAVoterAndARelay` has the old story, and demands that a later rollback be refused | Not yet read |
