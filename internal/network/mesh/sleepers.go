@@ -11,11 +11,11 @@ import (
 )
 
 // A host hears from a hundred thousand phones, of which a few hundred are awake. A peer takes 8 kB in a dozen objects,
-// which every collection must visit. So one that has gone to sleep is folded into one small object without pointers, and
+// which every collection must visit. So one that has gone to sleep is folded into one small object, and
 // unfolded by its next packet or message. It keeps its session, and so wakes as quickly as before. See journal/transport-cost.md.
 
 // A sleeper takes about sleeperBytes in the table, and all of them together get a part of the memory.
-const sleeperBytes, sleepersPart = 512, 8
+const sleeperBytes, sleepersPart = 640, 8
 
 // sleepers holds the peers that are folded. A device is never both here and among the peers.
 type sleepers struct {
@@ -29,9 +29,12 @@ type sleepers struct {
 
 // sleeper is what is kept of a peer. Its circuit's times are by the wall clock, in nanoseconds.
 type sleeper struct {
-	session           session.Folded
-	began, activeAt   int64
-	caller, confirmed bool
+	// route is too old to trust, but no search finds a device that has been removed, or that needs a forwarder.
+	// It comes first because it has the only pointers, and the collector reads no further.
+	route                      route
+	session                    session.Folded
+	began, activeAt            int64
+	caller, confirmed, resumed bool
 
 	flags session.Flags
 	level level.Level
@@ -58,7 +61,8 @@ func (m *Mesh) fold(p *peer, now time.Time) {
 		if s.session, idle = c.Fold(); !idle {
 			return
 		}
-		s.began, s.activeAt, s.caller, s.confirmed = c.began.UnixNano(), c.activeAt.UnixNano(), c.caller, c.confirmed
+		s.route, s.began, s.activeAt = c.route, c.began.UnixNano(), c.activeAt.UnixNano()
+		s.caller, s.confirmed, s.resumed = c.caller, c.confirmed, c.resumed
 		t.byIndex[c.Index] = p.id
 	}
 	t.mu.Lock()
@@ -90,7 +94,7 @@ func (m *Mesh) unfold(p *peer) {
 	defer t.mu.Unlock()
 	defer m.facts.Store(p.id, p)
 	s, found := t.take(p.id)
-	if !found || !p.known() {
+	if !found {
 		return
 	}
 	s.tell(&p.facts)
@@ -98,9 +102,12 @@ func (m *Mesh) unfold(p *peer) {
 	if !s.session.IsZero() {
 		c := &circuit{
 			Session: s.session.Unfold(), peer: p, began: time.Unix(0, s.began), activeAt: time.Unix(0, s.activeAt),
-			caller: s.caller, confirmed: s.confirmed,
+			route: s.route, caller: s.caller, confirmed: s.confirmed, resumed: s.resumed,
 		}
 		p.current, p.circuits, m.peers.byIndex[c.Index], m.peers.byToken[c.Peer.Token] = c, []*circuit{c}, c, c
+		if c.route.conn != 0 {
+			m.peers.byRoute[c.route] = p
+		}
 	}
 }
 
@@ -157,7 +164,7 @@ func (m *Mesh) expireSleepers(now time.Time) {
 		if !known || !s.session.IsZero() && now.Sub(time.Unix(0, s.activeAt)).Abs() > timing.SessionIdle {
 			t.mu.Lock()
 			if t.take(device); known {
-				s.session = session.Folded{}
+				s.session, s.route = session.Folded{}, route{}
 				t.byID[device] = s
 			}
 			t.mu.Unlock()

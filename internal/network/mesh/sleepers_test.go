@@ -132,6 +132,59 @@ func TestASleepersKeysAreErasedInTimeOrOnceItHasLeft(t *testing.T) {
 	})
 }
 
+// No circle says where it is any more, so only the way by which it last spoke leads there.
+func TestAFoldedMemberThatIsOnlineCanBeToldOfItsRemoval(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		r := startRegion(t, 1, 0)
+		host := r.start("host", xHost, hubDelay).join(r.relays, true, "phone").awaitHomes(t, 1)
+		phone := r.start("phone", phoneHost(0), phoneDelay).join(r.relays, false, "host")
+		phone.reach(t, host.id, time.Second)
+		time.Sleep(2 * timing.RouteIdle)
+		host.mustFoldOne(t)
+		host.join(r.relays, true)
+		host.Send(phone.id, link.Message{Lane: link.Steady, Data: []byte("declined")})
+		phone.next(t)
+	})
+}
+
+func TestAFoldedMemberIsStillReachedThroughItsForwarder(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		r := startTriangle(t)
+		r.cutForLong()
+		r.member.reach(t, r.x.id, 2*time.Second)
+		time.Sleep(2 * timing.RouteIdle)
+		r.x.mustFoldOne(t)
+		r.x.Send(r.member.id, link.Message{Lane: link.Steady, Data: []byte("news")})
+		r.member.next(t)
+	})
+}
+
+// A phone that only listens leaves the renewal to its host.
+func TestAFoldedSessionFromAVisitSoonGetsKeysThatNoDayKeyOpens(t *testing.T) {
+	inParish(t, func(p *parish) {
+		p.ask(link.Steady, "?feed")
+		time.Sleep(4 * timing.BriefIdle)
+		p.hub.mustFoldOne(p.T)
+		index := func() uint32 { return p.phone.peers.byID[p.hub.id].current.Index }
+		before := locked(p.phone.device, index)
+		for range 3 {
+			p.hub.Send(p.phone.id, link.Message{Lane: link.Steady, Data: []byte("news")})
+			p.phone.next(p)
+			time.Sleep(time.Second)
+		}
+		if locked(p.phone.device, index) == before {
+			p.Error("it is still in use")
+		}
+	})
+}
+
+func (d *device) mustFoldOne(t *testing.T) {
+	t.Helper()
+	if _, asleep := d.foldInto(1); asleep != 1 {
+		t.Fatal("nobody was folded")
+	}
+}
+
 func TestAHostWithManyPeersFoldsItsSleepersByItself(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		host, _ := withSleepers(t, "phone")
