@@ -124,8 +124,10 @@ func FromOutline(encoded []byte) (*Roster, error) {
 	r.Forgettings, r.ForgetsKeys, r.Confines = o.Forgettings, o.ForgetsKeys, o.Confines
 	r.otherRoles, r.Migrations, r.Changelog = o.Roles, o.Migrations, o.Changelog
 	r.defaultStorage, r.hasStoodIn = o.DefaultStorage, o.HasStoodIn
+	r.Members.rows.gather()
 	for _, m := range o.Members {
 		r.Members.Put(m)
 	}
+	r.Members.rows.pack()
 	return r, nil
 }

@@ -53,9 +53,11 @@ type Devices struct{ rows rows }
 
 // DevicesFrom gathers devices.
 func DevicesFrom(devices ...Device) (t Devices) {
+	t.rows.gather()
 	for _, d := range devices {
 		t.Put(d)
 	}
+	t.rows.pack()
 	return t
 }
 

@@ -1,9 +1,11 @@
 package roster
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"strconv"
 	"testing"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/programs"
 )
 
 func TestPackingKeepsEveryField(t *testing.T) {
@@ -68,6 +71,33 @@ func crowdOf(members int) *Roster {
 		r.Devices.Put(d)
 	}
 	return r
+}
+
+func TestTheLargestRosterIsLoadedWithLittleGarbage(t *testing.T) {
+	w := newWorld(t)
+	w.ok(w.writer.System(func(s programs.System) error {
+		for i := range maxDevices - 1 {
+			id := device(fmt.Sprint(i)).String()
+			w.ok(s.Exec(`INSERT INTO strand_members VALUES (?1, ?1, 'read', NULL, 0, NULL)`, id[:12]))
+			w.ok(s.Exec(`INSERT INTO strand_devices VALUES (?1, ?2, 0, 0, ?2, 0, NULL)`, id, id[:12]))
+			w.ok(s.Exec(`INSERT INTO strand_private_devices VALUES (?, 0, zeroblob(64), 0, 0, 0)`, id))
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		r, err := Load(s)
+		runtime.ReadMemStats(&after)
+		if w.ok(err); r.Devices.Len() != maxDevices || after.TotalAlloc-before.TotalAlloc > 50<<20 {
+			t.Errorf("%d devices took %d MB", r.Devices.Len(), (after.TotalAlloc-before.TotalAlloc)>>20)
+		}
+		var oneByOne Devices
+		for d := range r.Devices.All() {
+			oneByOne.Put(d)
+		}
+		if !reflect.DeepEqual(oneByOne, r.Devices) {
+			t.Error("they are not packed as they would have been one by one")
+		}
+		return nil
+	}))
 }
 
 func TestALookupAllocatesNothing(t *testing.T) {

@@ -3,6 +3,7 @@ package roster
 import (
 	"encoding/binary"
 	"hash/maphash"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -20,6 +21,28 @@ type rows struct {
 	// Neither a block nor this list ever changes.
 	blocks []block
 	count  int
+	// loose has all the rows in their place, from gather until pack.
+	loose map[string]string
+}
+
+// gather begins to fill an empty map, which must not be copied until pack has been called. A put would otherwise copy the
+// list of blocks each time.
+func (t *rows) gather() { t.loose = map[string]string{} }
+
+func (t *rows) pack() {
+	var blocks []block
+	var list []pair
+	t.all(func(key, value string) bool {
+		if len(list) > 0 && beginsBlock(key) {
+			blocks, list = append(blocks, newBlock(list)), list[:0]
+		}
+		list = append(list, pair{key, value})
+		return true
+	})
+	if len(list) > 0 {
+		blocks = append(blocks, newBlock(list))
+	}
+	*t = rows{blocks: blocks, count: len(t.loose)}
 }
 
 var blockSeed = maphash.MakeSeed()
@@ -39,7 +62,8 @@ func (t rows) blockFor(key string) int {
 
 func (t rows) find(key string) (value string, found bool) {
 	if t.count == 0 {
-		return "", false
+		value, found = t.loose[key]
+		return value, found
 	}
 	b, tag := t.blocks[t.blockFor(key)], tagOf(key)
 	for i := range b.len() {
@@ -53,6 +77,10 @@ func (t rows) find(key string) (value string, found bool) {
 }
 
 func (t *rows) put(key string, value []byte) {
+	if t.loose != nil {
+		t.loose[key] = string(value)
+		return
+	}
 	var before, after []block
 	list := make([]pair, 0, 2*rowsPerBlock)
 	if t.count > 0 {
@@ -79,6 +107,13 @@ func (t *rows) put(key string, value []byte) {
 
 // all visits the rows in order, as they were when it began.
 func (t rows) all(visit func(key, value string) bool) {
+	if t.loose != nil {
+		for _, key := range slices.Sorted(maps.Keys(t.loose)) {
+			if !visit(key, t.loose[key]) {
+				return
+			}
+		}
+	}
 	for _, b := range t.blocks {
 		for i := range b.len() {
 			if r := b.row(i); !visit(r.key, r.value) {

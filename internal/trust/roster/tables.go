@@ -64,6 +64,10 @@ var (
 // Load reads the system tables.
 func Load(s programs.System) (*Roster, error) {
 	r := new(Roster)
+	for _, t := range []*rows{&r.Members.rows, &r.Devices.rows} {
+		t.gather()
+		defer t.pack()
+	}
 	return r.complete(s, func(t table) error { return r.read(s, t, "") })
 }
 
