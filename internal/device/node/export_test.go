@@ -1,5 +1,7 @@
 package node
 
+import "github.com/strandline/strandline/internal/basics/ids"
+
 // OpenStrands counts those that are not folded.
 func (n *Node) OpenStrands() int { return len(n.openSlots()) }
 
@@ -14,3 +16,18 @@ func (n *Node) ShutDoor() (reopen func()) {
 	set(n.door.turnAway)
 	return func() { set(usual) }
 }
+
+// FoldNow folds the strands that are idle, without waiting for them to have been so for long. It returns how many.
+func (n *Node) FoldNow() (folded int) {
+	for _, s := range n.openSlots() {
+		for range foldAfter + 2 {
+			if n.foldIfIdle(s) {
+				folded++
+			}
+		}
+	}
+	return folded
+}
+
+// Panicked is what follows a panic in a strand.
+func (n *Node) Panicked(id ids.Strand) { n.panicked(id, errFailed) }
