@@ -128,6 +128,9 @@ func (c *circuit) echoed(now time.Time, from route) {
 	punched := from.isDirect() && !c.route.isDirect() && c.mayPunch(now)
 	if from != c.route && (punched || stillSilent) {
 		c.setRoute(now, from, true)
+	} else if stillSilent {
+		// The route works, and only a resend is lacking. Probes could otherwise take each retry as soon as it is allowed.
+		c.peer.mesh.relays.Retries.Refund()
 	}
 	if from == c.route {
 		c.Reached(now)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -203,4 +204,38 @@ func TestDevicesThatSpentTheirRetriesRecoverOnceTheRelayDoes(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A device that has spent its retries gets one a second. If a probe took the last, the next probe is due just as that comes.
+func TestProbesThatAreAnsweredLeaveARetryForTheResend(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 250 * time.Millisecond {
+		t.Run(phase.String(), func(t *testing.T) { simulate(t, func(t *testing.T) { resumeWithNoRetries(t, phase) }) })
+	}
+}
+
+func resumeWithNoRetries(t *testing.T, phase time.Duration) {
+	addresses := []string{startOwnRelay(t).Address()}
+	a := startDevice(t, "a", relayedOnly).join(addresses, false, "b").awaitHomes(t, 1)
+	b := startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
+	a.reach(t, b.id, time.Second)
+	talk := func(seconds int) {
+		for range 10 * seconds {
+			a.Send(b.id, link.Message{Lane: link.Urgent, Data: make([]byte, 1000), Deadline: time.Now().Add(5 * time.Second)})
+			time.Sleep(time.Second / 10)
+		}
+	}
+	worldOf(t).SetFilter(func(_, _ netip.AddrPort, packet []byte) bool { return len(packet) < 1000 })
+	talk(4)
+	time.Sleep(phase)
+	worldOf(t).SetFilter(nil)
+	locked(a, func() bool {
+		for a.relays.Retries.Spend(time.Now()) {
+		}
+		a.peers.byID[b.id].current.probeElsewhere(time.Now())
+		a.kick()
+		return true
+	})
+	if talk(3); len(b.inbox) == 0 {
+		t.Error("nothing has come since the outage")
+	}
 }

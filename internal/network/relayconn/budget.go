@@ -25,8 +25,8 @@ type Budget struct {
 // Earn counts a packet that got through.
 func (b *Budget) Earn() { b.spent = max(b.spent-retryShare, 0) }
 
-// refund takes back one retry.
-func (b *Budget) refund() { b.spent = max(b.spent-1, 0) }
+// Refund takes back one retry.
+func (b *Budget) Refund() { b.spent = max(b.spent-1, 0) }
 
 // Spend reports whether a retry may be sent now, and counts it if so.
 func (b *Budget) Spend(now time.Time) bool {

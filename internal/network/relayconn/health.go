@@ -254,7 +254,7 @@ func (c *Conn) answered(now time.Time, s hop.Status) {
 		return
 	}
 	if c.paid && c.pings == 1 {
-		c.set.Retries.refund() // the relay was not at fault, and a silent peer behind it must not use up its pings
+		c.set.Retries.Refund() // the relay was not at fault, and a silent peer behind it must not use up its pings
 	}
 	c.paid = false
 	c.pings, c.answeredAt, c.answeredTo = 0, now, max(c.answeredTo, c.askedFrom)
