@@ -40,6 +40,13 @@ That loss was not traced. The early collections are polled for, and so may let m
 - **Fewer open strands.** Under these loads nearly every strand is paid within its five minutes of lingering. Folding sooner costs a checkpoint and an opening on three hosts, which is more than the payment.
 - **Smaller open strands.** A census found about 330 objects in each, mostly closures, and no part above a tenth.
 
+## A second reading
+
+**Loading a roster had become quadratic,** since each row copied the list of blocks. With 10,000 members and devices it made 292 MB of garbage in about 0.76 s, on a busy machine. Rows are now gathered and packed once: 27 MB, and about 0.19 s.
+
+Reading found no fault in the slot's phases, the pages that linger, the bound on changed pages or the shared ties. A new test has folding meet panics, reopening, health checks, payments and stopping at one instant.
+It found no illegal step, no race and no lost commit. It erases no strand.
+
 ## What is left
 
 By extrapolation a full-size host of Tallyfield will be resident at 2 to 2.5 GB: about 0.8 alive, as much again in garbage, and 0.5 of connections. **That misses 1.5.** Each of the last two can be traded for processor time, which is scarcer.

@@ -84,6 +84,30 @@ Only the newest run of packet numbers is kept. Keeping "all up to the highest" w
 Only a node with 256 peers folds, since a folded peer loses what was known of its direct path. With that bound taken out, the mesh's tests all passed but the one that counts sleepers.
 Sweeps now visit only the peers that are awake, and the small records.
 
+### What folding had lost
+
+A second reader compared a circuit's fields with a sleeper's, and found three faults. Each has a test that passes with no folding, and failed with it.
+
+- **A member that was online and idle was not told of its removal.** No circle says where a removed device is, so only its last route leads there. Folding dropped that, and unfolding dropped a stranger's keys too.
+- **A member that needs a forwarder lost what it was sent,** since a search for a sleeper gives up after one round.
+- **A session that came of a visit forgot so.** If the phone only listened, keys that a day key opens lasted for an hour, and not for minutes.
+
+A sleeper now keeps its route and that mark, and takes 456 bytes before its places in the maps. The route has pointers, so it comes first, and the collector reads no further.
+
+What held: with the published counts compared with the queues after every round of sending, the mesh's short tests showed no stale `Unsent`. With folding at any number of peers they all passed, but the one that counts sleepers.
+
+## Probes that starved the resend
+
+`TestDevicesThatSpentTheirRetriesRecoverOnceTheRelayDoes` failed once, and then passed 24 times. Counting the devices that were stuck showed a tail, which b93fcbfe had too.
+A device that has spent its retries gets one a second. If a probe takes it, the echo ends the silence, and the next probe falls due just as the next retry does. So the route was proved once a second, and nothing was ever resent on it.
+Such an echo now gives its retry back.
+
+| Stuck, of 300 devices in each of 30 runs, after so many seconds | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|--:|--:|--:|--:|--:|--:|
+| b93fcbfe | 558 | 71 | 24 | 8 | 0 | 0 |
+| Before the change | 575 | 72 | 15 | 7 | 2 | 1 |
+| After it | 382 | 18 | 0 | 0 | 0 | 0 |
+
 ## Resends that lateness alone causes
 
 A voter can't tell a fellow that stands still from a queue that takes only the start of each burst. So after two timeouts it sent bursts of 16 packets, twice in each round trip.
