@@ -21,7 +21,7 @@ var visitPlants = map[string]struct {
 	"old-letters-wake":  {meshDir, "WakesNoStrand", "the hub got", edit{letterDir + "reception.go", "r.stale && !later", "false"}},
 	"payment-salvaged":  {meshDir, "ForgedUnknown", "the hub got", edit{letterDir + "visit.go", "; m.Lane == link.Early {", "; true {"}},
 	"strangers-read":    {meshDir, "StrangersLetter", "handshakes", edit{meshDir + "reception.go", " || !m.directory.knows(device)", ""}},
-	"unvouched-verdict": {"internal/device/node/", "CannotForge", "the write is", edit{"internal/commit/courier/ahead.go", "return i >= 0", "return false"}},
+	"unvouched-verdict": {"internal/device/node/", "CannotForge", "the write is", edit{"internal/commit/courier/deliver.go", "return p.delivery != nil && p.delivery.sends == 0", "return false"}},
 	"no-expiry":         {"internal/device/node/", "NotAfterItsExpiry", "--- FAIL", edit{"internal/network/wire/letter.go", "s.GetExpires() != 0 && time", "false && time"}},
 }
 
