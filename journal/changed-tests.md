@@ -680,3 +680,5 @@ That reader also judged the forms that earlier second readers had written in pla
 | `TestTheMachinesMemoryDoesNotProveASealedDisk` demanded that a clean restart with no reboot wait for one silent relay of three, which the last release did not. Now every relay of the seal is silent, while another shows the mark. Its demands are the same, and it still fails with the plant `slate-proves-sealed`. `TestACleanRestartWithNoRebootOutlastsAVoterAndARelay` has the old story, and demands that a later rollback be refused | Not yet read |
 | Some twenty tests and the simulator's audit read a roster through `Get`, `Len` and `All`, where it was maps. `TestPackingKeepsEveryField` moved to the packed rows | As strict. Each line asks what it did |
 | `TestAFoldedSleeperKeepsItsSessionAndItsFacts` sends a sleeper a feed's message with the lock held, where it asked for an answer. It still forbids a handshake | As strict. The other sleeper still makes a round trip |
+| `slow.txtar` counted a million rows to make a slow commit, which under the race detector ran past a transaction's 5 s. It counts 30,000 there, and demands the same | Not yet read |
+| The planted bug `unvouched-verdict` removed one guard, and a later fix added a second. It now disables the test that both make, and the same finding is demanded | Not yet read |

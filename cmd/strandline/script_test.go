@@ -44,6 +44,7 @@ func TestScripts(t *testing.T) {
 		Setup: func(env *testscript.Env) error {
 			env.Values[serversKey{}] = map[string]*exec.Cmd{}
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
+			env.Setenv("SLOW_ROWS", slowRows)
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
