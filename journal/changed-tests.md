@@ -630,7 +630,6 @@ That reader also judged the forms that earlier second readers had written in pla
 
 | Change | Verdict |
 |---|---|
-| `TestAWriteThatLosesItsRelayOnTheWayIsInDoubtAndHoldsNoOtherThere` forbade any warning with the word "disk". A new warning names the relays, and offers `--trust-disk`. The test now demands that one, and forbids any other with the word | Not yet read |
 | `TestAMachineThatIsResumedTwiceRepeatsNoNonceAtARelay` was expected to fail, and now demands that no nonce repeats. `TestPacketOfAnotherVersionIsToldThisOne` and `TestRelayOfAnotherVersionIsExplained` used version 3 as the unknown one, and now use 4 | As strict. The first now seals with one key, counter and clock on both sides, and the others only name the next unknown version |
 | `TestBackgroundWorkLeavesMostOfThePool` demanded that exactly 682 live queries run at once, which took 2 GB. `TestFewLiveQueriesRunAtOnceAndSlowOnesDelayNoQuickOne` replaces it: at most 32 at once, all finish, and a quick one never waits | Stricter. The bound falls from 682 to 32, all must still finish, and the quick query's wait is a new demand |
 | `TestLiveQueriesTakeTurnsThatNoneCanKeep` demanded that a short live query run with no turn. Every run now waits behind payments, so it demands that even `SELECT 1` waits, where it asked that of a scan | As strict, of a rule that was changed on purpose. A scan must still get past three endless queries, and the turn be given back |
@@ -672,13 +671,33 @@ That reader also judged the forms that earlier second readers had written in pla
 | `TestAHostForgetsTheSleepersThatItHasNoRoomFor` demanded that the sleeper used longest ago be the one forgotten. Sleepers are now folded, and any of them may make room, so it demands that two of three are kept, and that all three then reach the host, where it asked that of one | As strict on the bound and on recovery. The order of forgetting is gone from the product, and was promised nowhere |
 | The lane in `TestEachStrandsMessagesArriveOnceAndInOrder` reports its unsent bytes, where it counted messages. The test demands the same | As strict. The real lane reports bytes |
 | `gray` has two more cases, `leader:uplink` and `relay:large-loss`. The others draw the same faults from each seed, but for a bare `leader`, `follower` or `relay` | Stricter. A draw goes by the case's name, and no standard case can draw the new kinds |
-| `TestAWindowHasItsTransactionsLimits` gave every case 1 s, so under the race detector those that must run out of memory ran out of time first. Only the cases about time have that limit now. Each demands the same error | Not yet read |
+| `TestAWindowHasItsTransactionsLimits` gave every case 1 s, so under the race detector those that must run out of memory ran out of time first. Only the cases about time have that limit now. Each demands the same error | As strict. The limit was set-up, each case demands the same message, and the two about time keep their second |
 | CI's `pulse` step also demands that 70% are answered as soon as the pulse ends, where 8% were. Its 99% is still expected to fail | Stricter. One run in four gave 63% while hosts were paced by their fellows, and the eight since gave 97% or more |
 | `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` is new. As first written it demanded 90% within a second, 5 s after twice the load, a restart and a stall. Runs gave 83 to 100% for the first two, and it demands 80%. After the stall they gave 0%, and 64 to 82% after 15 s. That part was left out of one commit. It is now expected to fail at 5 s, and demands 50% at 20 s | **Looser than first written,** and not because the test was wrong. Its least share of the crowd also fell, from 45% to 40%. 90% is met in only some runs, so the test guards against a collapse and does not show the target. The README lists the miss |
-| `TestALiveQueryIsSentOnlyWhatHasChanged` allowed one change 2,500 bytes, and failed 6 runs of 60: its rows are random, and a piece may have 4,096. That change may now cost two such pieces more, and 40 further changes must average under 2,500 | Not yet read |
-| `TestWokenPhonesAreToldTheTruthWhateverFails` demanded every `no_quorum` within 5 s, which seed 42 failed after a majority had answered in the midst of the request. It now demands any answer within 5 s while two voters are away, from 2 s after they went, and within 30 s otherwise. Its faults, load and seeds are unchanged | That form was not as strict: a request in an outage's first 2 s, or while links failed, could get `no_quorum` after up to 30 s. As the reader asked, the old limit is back for every write but one that was sent to a leader. That last form is not yet read |
-| `TestTheMachinesMemoryDoesNotProveASealedDisk` demanded that a clean restart with no reboot wait for one silent relay of three, which the last release did not. Now every relay of the seal is silent, while another shows the mark. Its demands are the same, and it still fails with the plant `slate-proves-sealed`. `TestACleanRestartWithNoRebootOutlastsAVoterAndARelay` has the old story, and demands that a later rollback be refused | Not yet read |
+| `TestALiveQueryIsSentOnlyWhatHasChanged` allowed one change 2,500 bytes, and failed 6 runs of 60: its rows are random, and a piece may have 4,096. That change may now cost two such pieces more, and 40 further changes must average under 2,500 | **Looser,** and the old test was right. One change may cost 10,692 bytes, and a mean hides a rare long piece. e7e5593c has since mended the cutting, so that the worst of 12,000 changes had 1,530 new bytes. The limit of 2,500 should come back. Meanwhile `TestAChangeIsShortWhereverItFalls` bounds each change's edits, though not the traffic |
+| `TestWokenPhonesAreToldTheTruthWhateverFails` demanded every `no_quorum` within 5 s, which seed 42 failed after a majority had answered in the midst of the request. It now demands any answer within 5 s while two voters are away, from 2 s after they went, and within 30 s otherwise. Its faults, load and seeds are unchanged | That form was not as strict: a request in an outage's first 2 s, or while links failed, could get `no_quorum` after up to 30 s. As the reader asked, the old limit is back for every write but one that was sent to a leader. That last form is **looser in one case:** a write that was sent may get `no_quorum` after up to 30 s, in an outage's first 2 s or while links fail. It is stricter in another, since later in an outage any answer must come within 5 s |
+| `TestTheMachinesMemoryDoesNotProveASealedDisk` demanded that a clean restart with no reboot wait for one silent relay of three, which the last release did not. Now every relay of the seal is silent, while another shows the mark. Its demands are the same, and it still fails with the plant `slate-proves-sealed`. `TestACleanRestartWithNoRebootOutlastsAVoterAndARelay` has the old story, and demands that a later rollback be refused | **Looser,** by a rule that was changed on purpose. It demanded a wait for one silent relay, and now only for all. The guarantees have a wider exception to match: with no reboot, a silent relay doesn't count against those that lie. Three new tests and the model check what is left |
 | Some twenty tests and the simulator's audit read a roster through `Get`, `Len` and `All`, where it was maps. `TestPackingKeepsEveryField` moved to the packed rows | As strict. Each line asks what it did |
 | `TestAFoldedSleeperKeepsItsSessionAndItsFacts` sends a sleeper a feed's message with the lock held, where it asked for an answer. It still forbids a handshake | As strict. The other sleeper still makes a round trip |
-| `slow.txtar` counted a million rows to make a slow commit, which under the race detector ran past a transaction's 5 s. It counts 30,000 there, and demands the same | Not yet read |
-| The planted bug `unvouched-verdict` removed one guard, and a later fix added a second. It now disables the test that both make, and the same finding is demanded | Not yet read |
+| `slow.txtar` counted a million rows to make a slow commit, which under the race detector ran past a transaction's 5 s. It counts 30,000 there, and demands the same | As strict. The rows only make the commit slow, and a plain run still has a million |
+| The planted bug `unvouched-verdict` removed one guard, and a later fix added a second. It now disables the test that both make, and the same finding is demanded | As strict. Either guard now stops the forgery, so only both together plant the bug. The plant no longer shows that the first is tested by itself |
+
+### Changes that had no row
+
+A model that wrote none of them compared the tests, the lab and CI with b93fcbfe. It ran nothing.
+
+| Change | Verdict |
+|---|---|
+| 72d156bb: the twelve-relay test's stall charged 2 s for each packet that came within 20 ms. It now holds all packets for 2 s | **A lighter fault,** in a test that was new. The old form could stall a host for several times the 2 s that it meant, so it was wrong |
+| dbe04888: CI's `pulse` step gave up the 99% that e3d0ab63 had made it demand | **Looser than that commit,** and stricter than at b93fcbfe, whose checks all stand beside the new 70%. The target is still not demanded |
+| fbfa5081: the host in `TestAFullLinkRefusesNewcomersButNotStorage` keeps speaking, where it was silent | As strict. A silent host is now given only a few asks, which `TestLittlePilesUpForAHostThatStandsStill` demands |
+| 5d11a1ef: `TestLaptopsThatTakeTurnsCommitInEachSpell` takes its laptops in another order | As strict. The old order shut down a laptop that was off, and started one that was on |
+| a4a11423: `TestOnlyABusyHostGathersMuchGarbage` and `TestALargeHostGetsRoomForGarbageAsSoonAsItIsBusy` expect less garbage, and two of their cases allocate more slowly. The second reads the pacer's allowance, where it read what the runtime was told | As strict. They still demand exact figures, and the slower cases stay below the new cap. `TestALargeHeapIsCollectedLongBeforeTheRuntimeWouldHaveTo` checks what the runtime is told |
+| `TestNoCrowdMakesARestLong` checks the shared rest, of the two that there now are | As strict. That is the old one, and the other is never longer |
+| The roster's tests compare a pool's table by itself, and then the rest | As strict. It prints as an address within a roster, and a table that differs still fails |
+| The plant `only-voter-unwitnessed` makes two edits, where it made one | As strict. The old edit matched two places, which a plant may not. It now plants the same bug at both |
+| CI's `ledger_plants` step also runs the plants of visits | Stricter |
+
+That reader agrees with the verdicts above on the thin relays' larger peak, the twelve relays' 80% and the woken phone's 8 packets. It adds two things.
+No test demands the four packets of a payment whose voters share a relay, since the mesh's exact count is 6, with echoes.
+And the simulator keeps its number of seeds, so its earlier changes of members and disks get a sixth fewer trials.
