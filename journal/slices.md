@@ -49,6 +49,80 @@ It collapses as it warms up, and never recovers, so every phase is tainted. Rela
 
 The runs took **601**, 538 and 532 s, and 36 to 38 GB. The first lost 16% of its hosts' time at the peak to other tenants. They had **383, 5** and 0 violations, from reads before the load of strands that were still being copied.
 
+## After the rebuild
+
+These builds have [admission](admission.md), a [cheaper transport](transport-cost.md), letters and smaller heaps, all at once, so the runs don't say what each change gained.
+They used the same kind of machine as the baseline, but **were not alternated with it**. A target needs three seeds, so none counts as met on fewer.
+
+### `tallyfield --slice`, at 34090c23
+
+Each cell has seeds 701 and 702. At most 1% of the hosts' time was stolen. The runs took 600 and 536 s and 86 to 87 GB, and had no violation. **Bold is a miss.**
+
+| Phase | Answered, % | Goodput a second | p50, ms | p99 of all | p99 of cold payments | Hosts' ms a payment | Relays' kB |
+|---|---|---|---|---|---|---|---|
+| The peak | 100; 100 | 1,554; 1,547 | 113; 112 | 190; 190 | **249; 254** | **1.9; 1.9** | **12.0; 12.0** |
+| A relay dies | 100; 100 | 1,553; 1,542 | 130; 132 | 426; 383 | 395; 357 | 2.8; 2.9 | 44; 62 |
+| A host dies | 100; 100 | 1,504; 1,509 | 127; 122 | 629; 624 | 654; 615 | 2.0; 1.9 | 13; 12 |
+| Phones return | **99.67**; 100 | 1,508; 1,562 | 142; 136 | **2,396**; 280 | 2,476; 357 | 3.1; 3.1 | 75; 92 |
+| Three times the peak | **99.2; 88.7** | 4,243; 3,490 | 212; 247 | 5,199; 5,897 | 6,001; 6,008 | 1.1; 1.2 | 6.5; 9.0 |
+
+| Target | The baseline's worst | The worse of these | Verdict |
+|---|---|---|---|
+| At the peak, all answered, with a p99 of 200 ms | 598 | 190 | Within it |
+| The same for cold payments | 1,396 | 254 | Missed |
+| A payment costs hosts 1.2 ms, and relays 7 kB | 2.2; 12.4 | 1.9; 12.0 | Missed, and hardly moved |
+| A host takes 1.5 GB | 5.0, with 1.35 alive | 2.6, with 0.83 alive. It grew to 3.8 in later phases | Missed |
+| A relay dies: 99.9%, 1 s, recovered in 10 s | 78.5%; 6,070 | 100%; 426; at once | Within it |
+| A host dies: the same | 95.9%; 5,000 | 100%; 629; at once | Within it |
+| Phones return: the same, and each can pay in 3 s | 89.2%; 5,000 | 99.67%; 2,396; not within the phase's 40 s. Each could pay in 1.1 s | Missed by seed 701, which had 207 refusals as `overloaded` |
+| Capacity is three times the peak | Goodput 1,731 of about 4,650 | 3,490, and recovered in 8 s | Missed: 75% and 91% within a second, where capacity needs 99% |
+
+Crawling hosts and relays, twice and five times capacity, and the time until all of a dead relay's devices can commit were not measured.
+
+**Where the time went.** At the peak hosts were half idle, computed for 36 to 38% of their time and collected garbage for 3 to 5%. Of their busy time the SQL engine had 11%, pages 8 to 9%, and the mesh, sessions and wire 5 to 7% each, so no one package is the cost.
+A step waited 0.2 ms for the loop. Cold payments were 77 and 86% of the slowest 1%, against 27% of all. Relays sent 20 to 21 packets a payment, and feeds were still 7.5 kB of the 12.
+
+**What ran out.** Nothing did at the peak.
+
+- With a dead relay or returning phones, catching up took 29 to 74 kB a payment through the relays. Hosts were 20 to 27% idle, and a collection was under way for 29 to 37% of the time. The mesh's writer was still the busiest task, at 30 to 40%. But a step waited 2 to 5 ms for the loop, against the baseline's 8 to 28.
+- At three times the peak, the hosts' cores ran out: the two busier hosts used 1.8 of their two. About 400 steps stood in the loop's queue, for 26 ms each, and the sequencer's wait was 38 to 46 ms. Pages (15%) had overtaken the engine. All of the slowest payments had been repeated by their payers. Seed 702 refused 9,653 as `overloaded`, and seed 701 only 433. The difference is not explained.
+
+An earlier run of seed 701, at a4d0d0d1, had **30% of its time stolen**, took **739 s**, and had **3 violations**, from reads before the load that were refused.
+It answered 99.5% at the peak, with a p99 of 1,491 ms. A payment cost 2.3 ms and 12.5 kB, and a host had 2.5 GB resident and 818 MB alive. It answered 94.3% as a relay died (11.7 kB), 91.0% as a host did, 97.3% as phones returned, and 35.1% at three times the peak.
+Its waits say little of the product, but it shows that hosts with a third less time miss every target.
+
+### `payday --slice`, at 0eb61b39
+
+This is seed 701, with no time stolen. It took 547 s and 44 GB, and had no violation.
+
+| Phase | Answered, % | Goodput a second | p50; p99, ms | Relays' kB | Afterwards |
+|---|---|---|---|---|---|
+| The peak | 100 | 491 | 263; **1,895** | **5.9**, in 17 packets | |
+| A host and a relay die | 99.97 | | **426; 2,982** | 4.7 | **Not recovered** within the rest, so the load was paused |
+| 1.6 times the peak | **81.3** | 397 | 1,040; over 5,000 | | Recovered in 10 s |
+
+The collapse is gone: the baseline answered 6 to 12% at the peak. The shares answered meet their 99.9%, at the peak and with the deaths. Every other target is missed:
+
+- The p99 is 1,895 ms against 450, and 2,982 against 1,000 with the deaths. The median then grows 1.6 times, against 1.25.
+- A payment costs hosts 4.0 ms against 1.8, and relays 5.9 kB against 4.
+- A host has 1,089 MB alive against 700, and 2.7 GB resident.
+- Capacity should be 1.6 times the peak. There, goodput was lower than at the peak.
+
+**Where the time went.** At the peak hosts computed for 46% of their time, collected garbage for 11% and were idle for 32%. The engine had 18% of their busy time.
+The p90 was 370 ms, so the miss is in the last few payments of a hundred: 80% of the slowest had been repeated by their payers, against 1% of all. Why their first tries went unanswered was not traced.
+
+**What ran out.** At 1.6 times the peak the relays' links did: they sent 34 of their 38 Mbit/s, and accepted 1,090 TCP connections. Hosts that are a third idle at the peak have no room for 1.6 times it either.
+
+### What to speed up next
+
+1. Payday's repeated payments. They are its p99, which is four times the target while the p90 is within it.
+2. A payment's cost to a Payday host, and its live heap. At 4.0 ms, one core has no room for a fellow's death.
+3. Tallyfield's feeds, which alone are more than the 7 kB that a payment may cost the relays.
+4. Tallyfield's cold payments, which are 50 ms over.
+5. The hosts' work at three times the peak, beginning with pages, and the mesh's one writer while devices catch up.
+
+Then confirm it at full size, which has not been run on these builds.
+
 ## What a slice can't say
 
 - Its busiest strand has a quarter of all payments, against 7% at full size, and a dead host is a third of all.
