@@ -111,6 +111,26 @@ The model's three hosts were stalled for 2 s at the usual load. They never recov
 Patience that also took away the voters' least window halved the goodput at twice the load, so it leaves that alone.
 The target is 5 s, so that is a miss, which `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` expects. Its other limits were set by these runs. What is left is the repeats of visitors who got in before the host had noticed. The model charges 2.6 ms for each, where a real host spends microseconds.
 
+### Nudges made it worse
+
+With nudges, `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` failed half its runs. Twelve relays nudged a host that was already late, by our reading up to ten times a second each. This is the share paid within a second, 20 s after the stall, where the test demands 0.5:
+
+| Rule | Runs that passed | Share |
+|---|---|---|
+| Nudges as first written | 5 of 10 | 0.08 to 0.92 |
+| No nudges, which lets junk shut an idle host off | 5 of 5 | 0.64 to 0.96 |
+| None before the eighth ask | 3 of 5 | 0.11 to 0.95 |
+| None to a pressed host | 8 of 10 | 0.11 to 1.00 |
+| And at gaps that double | 10 of 10 | 0.51 to 1.00 |
+| The same, with none before the eighth ask, and the earlier rule for silence | 8 of 10 | 0.34 to 0.98 |
+| **None to a pressed host, gaps that double, 4 asks, and 100 ms to answer** | 10 of 10 | 0.77 to 1.00 |
+
+Taking back the refund of probes' retries, or bringing back the pace by fellows' queues, didn't help: 1 and 3 of 5 passed.
+The cost is that a burst to an idle host over 100 ms from its relay can lose asks, which are then repeated.
+
+A lying relay that says "slow" holds a device for over 3 s in 7 runs of 400. Trying another relay as soon as the word runs out ends that.
+We left it out, because with it two runs of 19 paid under 80% after an overload or a restart.
+
 ## What it replaced
 
 The relay's turnstile, the word that a host is swamped, and the courier's longer search at a crowded relay.

@@ -22,7 +22,7 @@ const (
 	// heldAsks is how many of a visit's asks can wait in line.
 	heldAsks = 4
 	// silentAsks is how many a host that sends nothing is given.
-	silentAsks = 8
+	silentAsks = 4
 	// nudgeAfter is how long it may leave one unanswered before it is told to speak.
 	nudgeAfter = timing.LineWait / 3
 	// visitsAtOnce is how many of a connection's visits are remembered. One that is forgotten only needs credit again.
@@ -89,14 +89,17 @@ func (t *turn) standsStill(g *guest) bool {
 	}
 	g.unanswered++
 	silence := t.now.Sub(g.askedAt)
+	if g.isPressed(t.now) { // its next grant will show that it reads, and nudges would only lengthen its line
+		return g.unanswered > silentAsks && silence > timing.LineWait
+	}
 	if g.unanswered < silentAsks && silence < nudgeAfter {
 		return false
 	}
-	if t.now.Sub(g.nudgedAt) >= min(max(silence/4, nudgeAfter), timing.GrantLife) { // these pile up as well
+	if t.now.Sub(g.nudgedAt) >= min(max(silence, nudgeAfter), timing.GrantLife) { // these pile up as well
 		g.doubtedAt, g.nudgedAt = cmp.Or(g.doubtedAt, t.now), t.now
 		t.sendAtOnce(g, hop.Nudge)
 	}
-	return g.unanswered > silentAsks && t.now.Sub(g.doubtedAt) > timing.LineWait-nudgeAfter
+	return g.unanswered > silentAsks && t.now.Sub(g.doubtedAt) > nudgeAfter
 }
 
 func (v *visit) isOver(now time.Time) bool {
