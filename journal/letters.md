@@ -110,6 +110,10 @@ The first reader's findings are closed as its table says, but for the replayed c
 
 With the limit of three voters lifted, seed 114 of the test of two recoveries failed again, and we read one log. The first recovery held a commit beyond what the second had adopted, so it froze. Its only voter then chose the second, after which nobody could read its members, and choosing the old history rightly asked for `--readmit`, which the test never gives. We saw no wrong answer there. We did not run two recoveries with three voters each.
 
+**What `strandlab nat` found.** In 3 runs of 20, a device that had just restarted got `unknown_outcome` for a second's payments. A trace showed a livelock.
+The host had called it before the visit was proved, and dropped that call at the next letter, but the device had taken it up. When that dead session closed, the device began a visit, whose first letter ended its older, live session at the host.
+It then fell back on that one, and so on for 4 s. Now a device begins no visit while it has any session with the host (`TestADeviceBeginsNoVisitWhileItHasASessionLeft`). The dropped call remains, and in the trace it cost 1.2 s.
+
 **Still open.** A former voter can forge the verdict of a write that was in doubt when the device went to sleep, if the app has run on since and no round has yet shown the removal. It could have told the same lie while it voted.
 
 ## What is left

@@ -46,9 +46,10 @@ type visit struct {
 }
 
 // mayVisit reports whether the peer is a host to which this device would write letters.
+// A first letter ends all of this run's sessions at the host, so there must be none left here that could be taken up again.
 func (p *peer) mayVisit() bool {
 	_, granted := p.mesh.secrets.Hosts[p.id]
-	return granted && p.current == nil && !p.mustCall && p.mesh.directory.storing == 0 && p.is().voter
+	return granted && len(p.circuits) == 0 && !p.mustCall && p.mesh.directory.storing == 0 && p.is().voter
 }
 
 // outrunsCall reports whether a visit has been answered after all, and sooner than the call that was to replace it.
