@@ -674,7 +674,7 @@ That reader also judged the forms that earlier second readers had written in pla
 | `TestAWindowHasItsTransactionsLimits` gave every case 1 s, so under the race detector those that must run out of memory ran out of time first. Only the cases about time have that limit now. Each demands the same error | As strict. The limit was set-up, each case demands the same message, and the two about time keep their second |
 | CI's `pulse` step also demands that 70% are answered as soon as the pulse ends, where 8% were. Its 99% is still expected to fail | Stricter. One run in four gave 63% while hosts were paced by their fellows, and the eight since gave 97% or more |
 | `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` is new. As first written it demanded 90% within a second, 5 s after twice the load, a restart and a stall. Runs gave 83 to 100% for the first two, and it demands 80%. After the stall they gave 0%, and 64 to 82% after 15 s. That part was left out of one commit. It is now expected to fail at 5 s, and demands 50% at 20 s | **Looser than first written,** and not because the test was wrong. Its least share of the crowd also fell, from 45% to 40%. 90% is met in only some runs, so the test guards against a collapse and does not show the target. The README lists the miss |
-| `TestALiveQueryIsSentOnlyWhatHasChanged` allowed one change 2,500 bytes, and failed 6 runs of 60: its rows are random, and a piece may have 4,096. That change may now cost two such pieces more, and 40 further changes must average under 2,500 | **Looser,** and the old test was right. One change may cost 10,692 bytes, and a mean hides a rare long piece. e7e5593c has since mended the cutting, so that the worst of 12,000 changes had 1,530 new bytes. The limit of 2,500 should come back. Meanwhile `TestAChangeIsShortWhereverItFalls` bounds each change's edits, though not the traffic |
+| `TestALiveQueryIsSentOnlyWhatHasChanged` allowed one change 2,500 bytes, and failed 6 runs of 60: its rows are random, and a piece may have 4,096. That change may now cost two such pieces more, and 40 further changes must average under 2,500 | **Looser,** and the old test was right. One change may cost 10,692 bytes, and a mean hides a rare long piece. e7e5593c has since mended the cutting, so that the worst of 12,000 changes had 1,530 new bytes. The limit of 2,500 is back, and passed 60 runs of 60 |
 | `TestWokenPhonesAreToldTheTruthWhateverFails` demanded every `no_quorum` within 5 s, which seed 42 failed after a majority had answered in the midst of the request. It now demands any answer within 5 s while two voters are away, from 2 s after they went, and within 30 s otherwise. Its faults, load and seeds are unchanged | That form was not as strict: a request in an outage's first 2 s, or while links failed, could get `no_quorum` after up to 30 s. As the reader asked, the old limit is back for every write but one that was sent to a leader. That last form is **looser in one case:** a write that was sent may get `no_quorum` after up to 30 s, in an outage's first 2 s or while links fail. It is stricter in another, since later in an outage any answer must come within 5 s |
 | `TestTheMachinesMemoryDoesNotProveASealedDisk` demanded that a clean restart with no reboot wait for one silent relay of three, which the last release did not. Now every relay of the seal is silent, while another shows the mark. Its demands are the same, and it still fails with the plant `slate-proves-sealed`. `TestACleanRestartWithNoRebootOutlastsAVoterAndARelay` has the old story, and demands that a later rollback be refused | **Looser,** by a rule that was changed on purpose. It demanded a wait for one silent relay, and now only for all. The guarantees have a wider exception to match: with no reboot, a silent relay doesn't count against those that lie. Three new tests and the model check what is left |
 | Some twenty tests and the simulator's audit read a roster through `Get`, `Len` and `All`, where it was maps. `TestPackingKeepsEveryField` moved to the packed rows | As strict. Each line asks what it did |

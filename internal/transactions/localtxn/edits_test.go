@@ -67,7 +67,7 @@ func TestALiveQueryIsSentOnlyWhatHasChanged(t *testing.T) {
 		}
 		settles("the first result", time.Second, 160_000, 200_000)
 		w.exec("UPDATE orders SET note = 'milk' WHERE id = 700")
-		settles("a change", time.Second, 1, 2500+2*4096) // it may touch two of the longest pieces
+		settles("a change", time.Second, 1, 2500)
 
 		w.cut.Store(new(w.leader().node.Device()))
 		w.exec("DELETE FROM orders WHERE id = 1500")
