@@ -91,32 +91,37 @@ An earlier run of seed 701, at a4d0d0d1, had **30% of its time stolen**, took **
 It answered 99.5% at the peak, with a p99 of 1,491 ms. A payment cost 2.3 ms and 12.5 kB, and a host had 2.5 GB resident and 818 MB alive. It answered 94.3% as a relay died (11.7 kB), 91.0% as a host did, 97.3% as phones returned, and 35.1% at three times the peak.
 Its waits say little of the product, but it shows that hosts with a third less time miss every target.
 
-### `payday --slice`, at 0eb61b39
+### `payday --slice`, at 0eb61b39 and b6595891
 
-This is seed 701, with no time stolen. It took 547 s and 44 GB, and had no violation.
+Each cell has seed 701 at 0eb61b39, then 702 and 703 at b6595891. No time was stolen. The runs took 547, 523 and 499 s and 44 to 47 GB, and had no violation. A dash is a figure that was not kept.
 
-| Phase | Answered, % | Goodput a second | p50; p99, ms | Relays' kB | Afterwards |
-|---|---|---|---|---|---|
-| The peak | 100 | 491 | 263; **1,895** | **5.9**, in 17 packets | |
-| A host and a relay die | 99.97 | | **426; 2,982** | 4.7 | **Not recovered** within the rest, so the load was paused |
-| 1.6 times the peak | **81.3** | 397 | 1,040; over 5,000 | | Recovered in 10 s |
+| Phase | Answered, % | Goodput a second | p50, ms | p99 | Hosts' ms a payment | Relays' kB |
+|---|---|---|---|---|---|---|
+| The peak | 100; 100; **99.81** | 491; 498; 462 | 263; 256; 265 | **1,895; 471; 2,867** | **4.0; 3.7; 4.0** | **5.9** in each |
+| A host and a relay die | 99.97; **98.85**; 99.92 | -; 342; 448 | **426; 589; 459** | **2,982; 5,970; 3,573** | -; 3.7; 3.4 | 4.7; 5.5; 5.0 |
+| 1.6 times the peak | **81.3; 82.5; 86.1** | 397; 466; 465 | 1,040; 576; 620 | Over 5,000 in each | -; 3.8; 3.6 | -; 6.9; 6.6 |
 
-The collapse is gone: the baseline answered 6 to 12% at the peak. The shares answered meet their 99.9%, at the peak and with the deaths. Every other target is missed:
+The collapse is gone: the baseline answered 6 to 12% at the peak. But the worst seed misses every target:
 
-- The p99 is 1,895 ms against 450, and 2,982 against 1,000 with the deaths. The median then grows 1.6 times, against 1.25.
+- At the peak it answered 99.81% against 99.9%, with a p99 of 2,867 ms against 450. Seed 701 alone had suggested that the shares answered were met.
+- With the deaths it answered 98.85%, with a p99 of 5,970 ms against 1,000. The median grew 1.6 to 2.3 times, against 1.25.
 - A payment costs hosts 4.0 ms against 1.8, and relays 5.9 kB against 4.
-- A host has 1,089 MB alive against 700, and 2.7 GB resident.
-- Capacity should be 1.6 times the peak. There, goodput was lower than at the peak.
+- At the peak a host has 1,064 to 1,109 MB alive against 700, and 2.7 to 2.8 GB resident.
+- Capacity should be 1.6 times the peak. There, 50 to 58% were answered within a second, and recovery took 10, 12 and 15 s.
 
-**Where the time went.** At the peak hosts computed for 46% of their time, collected garbage for 11% and were idle for 32%. The engine had 18% of their busy time.
-The p90 was 370 ms, so the miss is in the last few payments of a hundred: 80% of the slowest had been repeated by their payers, against 1% of all. Why their first tries went unanswered was not traced.
+With seeds 702 and 703 the peak itself did not count as recovered, so **their deaths began tainted**. Neither recovered within that phase's 20 s, and they then rested for 25 and 15 s. With seed 701 the rest was not enough, and the load was paused.
 
-**What ran out.** At 1.6 times the peak the relays' links did: they sent 34 of their 38 Mbit/s, and accepted 1,090 TCP connections. Hosts that are a third idle at the peak have no room for 1.6 times it either.
+**Where the time went.** At the peak hosts computed for 43 to 46% of their time, collected garbage for 8 to 11% and were idle for 32 to 39%. The engine had 18% of their busy time, and no other package over 5%. Relays sent 17 packets a payment.
+The p90 was 370, 287 and 485 ms, so the miss is mostly in the last few payments of a hundred. With seeds 701 and 703, 80% and all of the slowest had been repeated by their payers, against 1 and 2% of all.
+With seed 703, 81% of the slowest met a host's collection, against 43% of all, and a step waited 2.2 ms for the loop. Seed 702, whose hosts spent half as long in collections, had 0.4 ms and a p99 near the target. So collections on a host's one core are the suspect. That is a correlation, and was not tested.
+
+**What ran out.** With the deaths, no core did: the surviving hosts used 0.75 to 0.8 of theirs. A packet waited 11 to 15 ms at the relays' caps, against 5 to 6 at the peak.
+At 1.6 times the peak the relays' links ran out. They sent 33 to 34 of their 38 Mbit/s, in 27 packets a payment, and accepted 1,090, 369 and 340 TCP connections. The two busier hosts used 0.85 of their cores, and nearly all misses of seeds 702 and 703 were timeouts, not refusals.
 
 ### What to speed up next
 
-1. Payday's repeated payments. They are its p99, which is four times the target while the p90 is within it.
-2. A payment's cost to a Payday host, and its live heap. At 4.0 ms, one core has no room for a fellow's death.
+1. Payday's repeated payments, which are its p99. Begin with the hosts' live heap and collections.
+2. A payment's cost to Payday's relays and hosts. At 5.9 kB and 4.0 ms, neither has room for a fellow's death or for 1.6 times the peak.
 3. Tallyfield's feeds, which alone are more than the 7 kB that a payment may cost the relays.
 4. Tallyfield's cold payments, which are 50 ms over.
 5. The hosts' work at three times the peak, beginning with pages, and the mesh's one writer while devices catch up.
