@@ -90,6 +90,8 @@ The list is the node's and not the tenure's, since an idle strand is closed long
 
 ## What went wrong
 
+- **The door's floor flooded a host of one core.** A turn of the door costs nearly nothing, so it was owed one every 10 ms, and let in four each time. At twice its capacity, the model's host finished 87 payments of 2,500 within a second.
+  `TestAHostThatIsOfferedTwiceItsCapacityGoesOnFinishingPayments` showed that only under the race detector, which gives it one core. The door now lets in one while the loop is behind. The slices were measured before this.
 - A source that was reopened never fed its subscribers, since "no time" had come to mean "never" where it had meant "now". `TestADormantStrandKeepsItsSubscribers` found it.
 - Closing a strand waited for its feed's last step, and so for spare time, while payments waited for the strand. A task that is being closed now goes first.
 - A second reader found that a returning voter's copy stood in the line of feeds, so each request waited a whole round. For 5 MB on the virtual clock, 0.8 s became 37 s behind a line of 3 s, and it had not ended after three minutes behind one of 12 s. A storage device's join fared alike.

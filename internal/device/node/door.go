@@ -85,7 +85,7 @@ func (n *Node) sayBusy(s *slot, a arrival) {
 func (d *door) knock(s *slot, a arrival) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.isEmpty() && d.loop.LagOf(loop.Consensus) < doorLag {
+	if d.isEmpty() && !d.isBehind() {
 		d.admit(s, a)
 		return
 	}
@@ -112,13 +112,19 @@ func (d *door) mayRank(r reader) bool {
 	return first
 }
 
+func (d *door) isBehind() bool { return d.loop.LagOf(loop.Consensus) >= doorLag }
+
 func (d *door) isEmpty() bool { return d.writers.waiting+d.readers.waiting == 0 }
 
 func (d *door) open() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.serve(&d.writers, atOnce)
-	d.serve(&d.readers, atOnce)
+	count := atOnce
+	if d.isBehind() { // the turn is its class's floor, which is charged nothing for the work that it lets in
+		count = 1
+	}
+	d.serve(&d.writers, count)
+	d.serve(&d.readers, count)
 	if !d.isEmpty() {
 		d.opener.Kick()
 	}
