@@ -129,7 +129,7 @@ Taking back the refund of probes' retries, or bringing back the pace by fellows'
 The cost is that a burst to an idle host over 100 ms from its relay can lose asks, which are then repeated.
 
 A lying relay that says "slow" holds a device for over 3 s in 7 runs of 400. Trying another relay as soon as the word runs out ends that.
-We left it out, because with it two runs of 19 paid under 80% after an overload or a restart.
+We left it out, because with it four runs of 33 paid under 80% after an overload or a restart.
 
 ## What it replaced
 
