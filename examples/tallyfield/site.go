@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -22,6 +23,9 @@ import (
 var static embed.FS
 
 const serviceWorker = "offline.js"
+
+// Files are hashed in pieces of pieceBytes, since a browser hashes only what it holds in memory.
+const pieceBytes = 256 << 10
 
 // buildSite writes all that a web server needs to the folder out.
 func buildSite(ctx context.Context, out string) error {
@@ -47,18 +51,21 @@ func publish(from, to string) error {
 	if err != nil {
 		return err
 	}
-	files, hashes := map[string][]byte{}, map[string]string{}
+	files, hashes := map[string][]byte{}, map[string][]string{}
 	for _, entry := range entries {
 		name := entry.Name()
 		if files[name], err = os.ReadFile(filepath.Join(from, name)); err != nil {
 			return err
 		}
-		sum := sha256.Sum256(files[name])
-		hashes[name] = "sha256-" + base64.StdEncoding.EncodeToString(sum[:])
+		hashes[name] = []string{}
+		for piece := range slices.Chunk(files[name], pieceBytes) {
+			sum := sha256.Sum256(piece)
+			hashes[name] = append(hashes[name], base64.StdEncoding.EncodeToString(sum[:]))
+		}
 	}
 	delete(hashes, serviceWorker)
 	list, _ := json.Marshal(hashes) // strings always encode
-	files[serviceWorker] = fmt.Appendf(nil, "const release = %s;\n%s", list, files[serviceWorker])
+	files[serviceWorker] = fmt.Appendf(nil, "const release = %s, pieceBytes = %d;\n%s", list, pieceBytes, files[serviceWorker])
 	if err := os.MkdirAll(to, 0o755); err != nil {
 		return err
 	}

@@ -101,6 +101,6 @@ void test('the wallet fits a phone with a quarter of a core, 10 Mbit/s and a rou
     await phone.launch()
   }
   t.diagnostic(JSON.stringify({ downloadedBytes: phone.link.received, visits }))
-  assert(phone.link.received <= 5e6)
-  assert(visits.every(visit => visit.megabytes <= 200))
+  assert(phone.link.received <= 5e6, `it downloaded ${phone.link.received} bytes`)
+  for (const { megabytes } of visits) assert(megabytes <= 200, `it took ${megabytes} MB of memory`)
 })

@@ -4,14 +4,28 @@
 export {}
 
 declare const self: ServiceWorkerGlobalScope
-/** Each file's hash, which site.go adds. */
-declare const release: Record<string, string>
+/** site.go adds these: the hash of each piece of each file, and a piece's size. */
+declare const release: Record<string, string[]>, pieceBytes: number
 
 const prefix = `tallyfield ${self.registration.scope} `, cacheName = prefix + Object.values(release).join()
 
+async function hashesOf(file: Blob) {
+  const hashes = []
+  for (let from = 0; from < file.size; from += pieceBytes) {
+    const hash = await crypto.subtle.digest('SHA-256', await file.slice(from, from + pieceBytes).arrayBuffer())
+    hashes.push(btoa(String.fromCharCode(...new Uint8Array(hash))))
+  }
+  return hashes
+}
+
+/** A request's `integrity` would do this check, but Chromium then holds the program in memory four times over. */
 async function keepRelease() {
-  const requests = Object.entries(release).map(([name, integrity]) => new Request(name === 'index.html' ? '.' : name, { integrity, cache: 'no-cache' }))
-  await (await caches.open(cacheName)).addAll(requests)
+  const cache = await caches.open(cacheName)
+  await Promise.all(Object.entries(release).map(async ([name, hashes]) => {
+    const url = name === 'index.html' ? '.' : name, response = await fetch(url, { cache: 'no-cache' }), file = await response.blob()
+    if ((await hashesOf(file)).join() !== hashes.join()) throw new Error(`${name} is not of this release`)
+    await cache.put(url, new Response(file, { headers: response.headers }))
+  }))
 }
 
 async function dropOthers() {
