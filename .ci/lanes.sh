@@ -89,20 +89,33 @@ reap() {
 	done
 }
 
+# The lines with which the steps' tools begin to tell of a failure.
+readonly failing='--- FAIL|^FAIL|^panic:|^fatal error:|DATA RACE|VIOLATION|strandlab: |✖ failing|^(FAILED|ERROR|Traceback|COULD NOT RUN|NO LONGER FAILS)|^jq: error'
+
+# why LOG LINES prints so many lines of a log at the most: those that tell of failures, with what follows them, or else its end.
+why() {
+	if grep -aqE -e "$failing" "$1"; then
+		grep -avE '^(ok|\?) ' "$1" | grep -aE -A 20 -e "$failing" | head -n "$2"
+	else
+		tail -n "$2" "$1"
+	fi
+}
+
+# The reasons come last, since often only the end of a run's output is kept.
 report() {
-	local row failed=()
-	for row in "${!step[@]}"; do
-		[[ ${verdict[row]:-} != ok ]] || continue
-		failed+=("${label[row]}")
-		echo "=== the end of $logs/${label[row]}.log"
-		grep -E -m 20 '^(--- )?FAIL' "$logs/${label[row]}.log"
-		tail -n 20 "$logs/${label[row]}.log" | cut -c -400
-	done
+	local row failed=() names=()
 	echo "=== summary, in seconds"
 	printf '%-13s %-8s %5s %6s %6s %6s %9s %5s\n' step result cores start end wall processor busy
 	printf '%s\n' "${summary[@]}"
-	echo "$SECONDS s on $total cores. Failed: ${failed[*]:-none}"
-	[[ ${#failed[@]} -eq 0 ]]
+	for row in "${!step[@]}"; do
+		[[ ${verdict[row]:-} == ok ]] || names+=("${label[row]}")
+		[[ ${verdict[row]:-} == @(ok|NOT-RUN) ]] || failed+=("${label[row]}")
+	done
+	for row in "${failed[@]}"; do
+		why "$logs/$row.log" $((20 + 40 / ${#failed[@]})) | cut -c -300 | sed "s/^/FAIL $row: /"
+	done
+	echo "$SECONDS s on $total cores. Failed: ${names[*]:-none}"
+	[[ ${#names[@]} -eq 0 ]]
 }
 
 clean_up() {
