@@ -73,3 +73,19 @@ Under the race detector at a load of 60, the phones had 3, 0, 3 and 3. Nothing w
 
 The 25 kills, their seed, the deadlines and every check are the same. Each phone then pays with no deadline, while the voters still fail, and is killed once more as soon as that is acknowledged.
 We first tried more kills with doubling deadlines. On a third of a core that failed 6 runs of 6, since a life of under 400 ms was itself too short.
+
+## The wallet's memory
+
+The browser's budget of 200 MB failed once in CI, and the reason was lost. A passing run had shown 197, and the next three here gave 202, 202 and 201. The program had grown from 17.4 to 18.5 MB since a54737ec, which took 182.
+
+A trace of the process's memory had two peaks. One, of 150 MB, is the program's compilation. The higher came a second later and only on a first visit, when the service worker kept the release: a request with `integrity` holds its whole body, several times over.
+
+| The service worker | Peak of a first visit, MB |
+|---|---|
+| Fetches with `integrity` | 201 to 202, three runs |
+| Checks nothing, to find the floor | 152 |
+| Hashes pieces as they pass through a `TransformStream` | 198. We guess that the chunks and their copies wait for the collector |
+| **Takes a `Blob`, and hashes slices of it** | 153 to 155, three runs |
+
+For that moment Chromium keeps the blob's 18 MB in its main process, which the budget doesn't count. No test had covered the check, and `web/test/release.test.ts` now does.
+The download is 4.3 MB of 5, and varies by 0.3% from run to run.
