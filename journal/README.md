@@ -189,6 +189,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Tallyfield on 24 cores of hosts](whole-network.md)
 - [Slices of the whole network, and their baseline](slices.md)
 - [Where the time goes at full size](where-the-time-goes-at-full-size.md)
+- [Full size, after the rebuild](full-size-after-the-rebuild.md)
 - [Busy is not away](busy-voters.md)
 - [Letters](letters.md)
 - [Relays admit whole visits](admission.md)
