@@ -6,8 +6,11 @@ import "sync"
 // Worker runs a function after each Kick, never concurrently. Kicks that arrive while it runs share the next run.
 // It has a goroutine only while it runs.
 type Worker struct {
-	run  func()
-	done sync.WaitGroup
+	run      func()
+	panicked func(error)
+	done     sync.WaitGroup
+	// unfinished outlasts only a run that has panicked.
+	unfinished bool
 
 	mu                      sync.Mutex
 	kicked, running, closed bool
@@ -18,13 +21,7 @@ func NewWorker(run func()) *Worker { return &Worker{run: run} }
 
 // NewGuardedWorker is NewWorker for a strand's work. A panic goes to panicked as in [Report], and no run follows it.
 func NewGuardedWorker(panicked func(error), run func()) *Worker {
-	unfinished := false
-	return NewWorker(func() {
-		if !unfinished {
-			unfinished = true
-			Report(panicked, func() { run(); unfinished = false })
-		}
-	})
+	return &Worker{run: run, panicked: panicked}
 }
 
 // Kick asks for a run. It doesn't block.
@@ -51,7 +48,10 @@ func (w *Worker) Close() {
 func (w *Worker) loop() {
 	GrowStack()
 	for w.takeKick() {
-		w.run()
+		if !w.unfinished {
+			w.unfinished = true
+			Report(w.panicked, func() { w.run(); w.unfinished = false })
+		}
 	}
 }
 

@@ -212,6 +212,7 @@ type Network interface {
 	Spread(server ids.Device, way int)
 
 	// SetCircle starts or changes a strand's use of the network; DropCircle ends it. Neither blocks.
+	// The network keeps the circle's lists of devices, so the caller must not change them.
 	SetCircle(strand ids.Strand, circle Circle)
 	DropCircle(strand ids.Strand)
 

@@ -117,7 +117,7 @@ func (d *directory) set(strand ids.Strand, c *link.Circle) (rehome bool) {
 	old, existed := d.circles[strand]
 	delete(d.circles, strand)
 	if c != nil {
-		fresh := &circle{d.pool(c.Relays), slices.Clone(c.Peers), slices.Clone(c.Stores), slices.Clone(c.Unproven), c.Storage, c.Lost, c.Former, c.AwaitsCalls, nil}
+		fresh := &circle{d.pool(c.Relays), c.Peers, c.Stores, c.Unproven, c.Storage, c.Lost, c.Former, c.AwaitsCalls, nil}
 		if existed && old.differsOnlyInPeers(fresh) {
 			d.circles[strand] = old
 			d.replacePeers(old, fresh.peers)

@@ -79,8 +79,10 @@ func (v *voter) hearOfLeaving(from ids.Device, m *wire.Peer) {
 
 func storageSeats(r *roster.Roster) map[ids.Device]uint64 {
 	seats := map[ids.Device]uint64{}
-	for _, d := range r.Active(func(d roster.Device) bool { return d.Storage }) {
-		seats[d.ID] = d.Seat
+	for d := range r.Devices.All() {
+		if d.Storage && !d.Removed {
+			seats[d.ID] = d.Seat
+		}
 	}
 	return seats
 }

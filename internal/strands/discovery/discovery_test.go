@@ -167,7 +167,7 @@ func TestAPresenceThatWasFoldedTellsTheNetworkOnlyOfChanges(t *testing.T) {
 	v := view(roster.Device{Storage: true}, address("a:1", 1))
 	v.Roster.Devices.Put(roster.Device{ID: other})
 	p.Update(v)
-	p = p.Fold().Resume(p.Options, v.Roster)
+	p = p.Fold().Resume(p.Options)
 	clear(n.circles)
 	if p.Update(v); len(n.circles) > 0 {
 		t.Error("it announced", n.circles)

@@ -46,7 +46,7 @@ func newCircle(l *local.Strand, d *Device, seat *voting.Seat, folded discovery.D
 				d.Storing()
 			}
 		},
-	}, l.Replica.State().Roster)
+	})
 	return c
 }
 

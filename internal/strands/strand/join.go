@@ -3,6 +3,7 @@ package strand
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -26,14 +27,18 @@ type Admission struct {
 	submitter *txn.Submitter
 	contact   *contact.Contact
 	circle    *circle
-	joiner    *join.Joiner
+	device    *Device
+	// made is nil until it is first needed, which in most strands of a host is never.
+	made   *join.Joiner
+	making sync.Once
 }
 
-func (a *Admission) newJoiner(d *Device) *join.Joiner {
+func (a *Admission) joiner() *join.Joiner {
 	rename := func(former string) error {
-		return d.Rename(a.ID, former, func(name string) error { return a.Remember(func(m *wire.Membership) { m.Name = name }) })
+		return a.device.Rename(a.ID, former, func(name string) error { return a.Remember(func(m *wire.Membership) { m.Name = name }) })
 	}
-	return a.contact.NewJoiner(rename, func() uint32 { return a.roomToName(a.KeepsNoCopy()) })
+	a.making.Do(func() { a.made = a.contact.NewJoiner(rename, func() uint32 { return a.roomToName(a.KeepsNoCopy()) }) })
+	return a.made
 }
 
 // Redeem uses an invitation. See [join.Joiner.Redeem].
@@ -43,11 +48,11 @@ func (a *Admission) Redeem(ctx context.Context, l invite.Link, memberName string
 		return err
 	}
 	defer done()
-	return a.joiner.Redeem(ctx, l, memberName, noCopy)
+	return a.joiner().Redeem(ctx, l, memberName, noCopy)
 }
 
 // HoldLink is [join.Joiner.Hold].
-func (a *Admission) HoldLink() (release func()) { return a.joiner.Hold() }
+func (a *Admission) HoldLink() (release func()) { return a.joiner().Hold() }
 
 // Revisit takes a link to a strand that the device already holds, as a hint of where the strand now is and, if byUser, as
 // consent to the history that the link comes from. It then asks a quorum whether the device is still a member.

@@ -13,7 +13,6 @@ import (
 	"github.com/strandline/strandline/internal/roles/voting"
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/state/role"
-	"github.com/strandline/strandline/internal/strands/join"
 	"github.com/strandline/strandline/internal/transactions/localtxn"
 	"github.com/strandline/strandline/internal/transactions/txn"
 )
@@ -27,7 +26,7 @@ type steward struct {
 	reader    *localtxn.Reader
 	submitter *txn.Submitter
 	remote    *txn.RemoteClient
-	joiner    *join.Joiner
+	admission *Admission
 	circle    *circle
 	histories *histories
 	usher     *usher
@@ -83,7 +82,7 @@ func (s *steward) adjust() {
 func (s *steward) perform(ctx context.Context, todo role.Task) error {
 	switch todo {
 	case role.Redeem:
-		return s.joiner.Resume(ctx)
+		return s.admission.joiner().Resume(ctx)
 	case role.Copy:
 		return s.copyPages(ctx)
 	case role.Outline:

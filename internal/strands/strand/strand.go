@@ -160,8 +160,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device, dormant Dormant) (_ *stewa
 	s.histories.comparer = &recovery.Comparer{
 		Arbiter: s.histories.arbiter, Replica: l.Replica, Level: l.Device.Level, Temp: s.tempSpace(), Lasting: engine.TempSpace{Room: l.RoomBesideArchive},
 	}
-	s.admission = &Admission{Strand: l, submitter: s.submitter, contact: s.contact, circle: s.circle}
-	s.admission.joiner = s.admission.newJoiner(d)
+	s.admission = &Admission{Strand: l, submitter: s.submitter, contact: s.contact, circle: s.circle, device: d}
 	s.router = &Router{
 		Strand: l, seat: s.seat, feed: s.feed, source: s.source, reader: s.reader, remote: s.remote, queries: s.queries,
 		contact: s.contact, arbiter: s.histories.arbiter, presence: s.circle.presence, herald: s.circle.herald, histories: s.histories, waits: d.Waits,
@@ -169,7 +168,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device, dormant Dormant) (_ *stewa
 	s.copyReport.lock = task.NewLongLock()
 	return &steward{
 		Strand: l, roles: s.roles, seat: s.seat, copier: s.copier, reader: s.reader, submitter: s.submitter, remote: s.remote,
-		joiner: s.admission.joiner, circle: s.circle, histories: s.histories, usher: &usher{Strand: l, seat: s.seat},
+		admission: s.admission, circle: s.circle, histories: s.histories, usher: &usher{Strand: l, seat: s.seat},
 		copyReport: &s.copyReport,
 	}, nil
 }
