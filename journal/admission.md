@@ -109,7 +109,7 @@ The model's three hosts were stalled for 2 s at the usual load. They never recov
 | Both | 1.1 s | 8 s |
 
 Patience that also took away the voters' least window halved the goodput at twice the load, so it leaves that alone.
-The target is 5 s, so that is a miss, which `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` expects. Its other limits were set by these runs. What is left is the repeats of visitors who got in before the host had noticed. The model charges 2.6 ms for each, where a real host spends microseconds.
+The target is 5 s, so that was a miss, which [later rules](#the-crowd-after-a-silence) ended. The model charges 2.6 ms for each, where a real host spends microseconds.
 
 ### Nudges made it worse
 
@@ -129,7 +129,33 @@ Taking back the refund of probes' retries, or bringing back the pace by fellows'
 The cost is that a burst to an idle host over 100 ms from its relay can lose asks, which are then repeated.
 
 A lying relay that says "slow" holds a device for over 3 s in 7 runs of 400. Trying another relay as soon as the word runs out ends that.
-We left it out, because with it four runs of 33 paid under 80% after an overload or a restart.
+We first left that out, because with it four runs of 33 paid under 80% after an overload or a restart. That was chance, on a margin that the faults below had used up, and it is now in.
+
+### The crowd after a silence
+
+Counting packets by purpose for each virtual second showed what a host met as it spoke again: 600 visits in the first second, before it had felt any wait, and most of them by handshake, since their letters had gone unanswered for 1.6 s.
+Rows add up. Figures are the share paid within a second, of those that began 5 to 7 s after the stall's end.
+
+| Rule | Share |
+|---|---|
+| None | 0.02, 0.01 |
+| A host that was silent takes its crowd by credit, and the long unanswered yield to fresh payers | 0.87, 0.92, 0.95 |
+| A release ends a grant | 0.62 to 0.96 in eight runs, and 0.99 in four whole tests |
+| The relay says that a host is silent, and phones put off their calls. A host stays silent though its grant lapses | 0.98 to 0.99 in six stalls |
+| The same, but the stall comes while the host is pressed | 0.16 to 0.99 in twelve |
+| A release from before the host knew of the crowd doesn't count | 0.98 to 1.00 in nine |
+
+- **The end of the pressure cost a second of refusals.** The host stopped granting, and each relay kept to its last window until that lapsed. Whether this fell in the test's 2 s decided between 0.82 and 0.97 after twice the load. With releases it is 1.00.
+- **The test was wrong too.** Its stall began at the very end of the spell after the restart, and caught the last 8% of those payments in every run.
+- A relay's word could simply have pressed the host. We gave that relay a window instead, so that it can't slow another's visitors.
+
+| Also tried, before the word of silence | Share |
+|---|---|
+| Nothing more | 0.98, 0.78, 0.88 |
+| Voters double their wait after four timeouts | 0.65, 0.12, 0.37. With the final rules it made no difference |
+| Those that come back leave one place of each window for fresh payers | 0.33, 0.22, 0.38 |
+| The pace grows by 3% an interval at most, not 10% | 0.95, 0.13, 0.98. It was still pressed at the next stall, which is how we found that case |
+| Phones never call | 0.84, 1.00, 1.00. A downgraded host needs the call, so it takes the relay's word |
 
 ## What it replaced
 

@@ -13,7 +13,7 @@ Once one had arrived that way, the session stayed there. So the crowd went round
 
 **Test.** `TestThinRelaysRecoverOnceAPeakHasPassed` has real hosts, relays and light devices on the virtual clock. Half a minute after the peak, 96% to 100% of payments took under a second in four runs, against 7% and 43% without the fix.
 
-`TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded` is expected to fail. It shows what is left: 6 to 9 s after the peak, only 19% to 27% of payments took under a second in three runs.
+A second test, which is now part of that one, was expected to fail. It showed what was left: 6 to 9 s after the peak, only 19% to 27% of payments took under a second in three runs.
 
 ## What was tried
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/lab/packetnet"
-	"github.com/strandline/strandline/tests/internal/testkit"
 )
 
 // With twelve relays a host's packets come singly, and it can read about 130 payments' worth a second.
@@ -28,6 +27,7 @@ func TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover(t *testing.T) {
 		recovers := func(from string) {
 			p.offer(usual, 5*time.Second)
 			shares["after "+from] = p.offer(usual, 2*time.Second)
+			p.offer(usual, time.Second) // or the next fault would catch the last of those
 		}
 
 		p.offer(2*usual, 3*time.Second)
@@ -40,23 +40,16 @@ func TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover(t *testing.T) {
 
 		stalledUntil.Store(time.Now().Add(2 * time.Second).UnixNano())
 		p.offer(usual, 2*time.Second)
-		p.offer(usual, 5*time.Second)
-		soon := p.offer(usual, 2*time.Second)
-		p.offer(usual, 13*time.Second)
-		later := p.offer(usual, 2*time.Second)
+		recovers("a stall")
+		p.offer(usual, 12*time.Second)
+		shares["20 s after the stall"] = p.offer(usual, 2*time.Second)
 
 		p.paying.Wait()
 		if t.Logf("%.2f of the crowd paid within a second", crowd()); crowd() < 0.4 || crowd() > 0.9 {
 			t.Error("the crowd must be too large, and most of the usual number must pay")
 		}
-		// The first part is expected to fail: the repeats of those who got in before the hosts had noticed hold them up.
-		if t.Logf("%.2f paid within a second 5 s after a stall, and %.2f after 20 s", soon(), later()); soon() >= 0.8 {
-			t.Error(testkit.FaultIsGone)
-		} else if later() < 0.5 {
-			t.Error("the stall has started a collapse")
-		}
 		for when, share := range shares {
-			if t.Logf("%.2f paid within a second %s", share(), when); share() < 0.8 {
+			if t.Logf("%.2f paid within a second %s", share(), when); share() < 0.9 {
 				t.Error("that is too few")
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -53,7 +54,8 @@ func (p *payday) connect(l packetnet.Link, relays []string) func(ed25519.Private
 	return func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) { return mesh.New(key, h, o) }
 }
 
-func newPayday(t *testing.T) *payday { return newPaydayOf(t, 6, 125_000, 25) }
+// capShare is the part of its uplink that a relay is told to use.
+const capShare = 0.9
 
 // newPaydayOf caps no relay if uplink is 0.
 func newPaydayOf(t *testing.T, relays, uplink, members int) *payday {
@@ -64,7 +66,7 @@ func newPaydayOf(t *testing.T, relays, uplink, members int) *payday {
 	}
 	for range relays {
 		ip := p.newIP(packetnet.Link{Delay: time.Millisecond, Up: uplink})
-		server := must(relay.Start(relay.Config{Dir: t.TempDir(), Listen: ip + ":4710", Sockets: p.packets.Listen, Bandwidth: int64(uplink) * 9 / 10}))
+		server := must(relay.Start(relay.Config{Dir: t.TempDir(), Listen: ip + ":4710", Sockets: p.packets.Listen, Bandwidth: int64(float64(uplink) * capShare)}))
 		t.Cleanup(func() { server.Close() })
 		p.relays = append(p.relays, server.Address())
 	}
@@ -126,38 +128,39 @@ func (p *payday) offer(perSecond float64, while time.Duration) (quickShare func(
 	return func() float64 { return float64(quick.Load()) / float64(offered.Load()) }
 }
 
+// sentByRelays is how many bytes they have sent in all.
+func (p *payday) sentByRelays() (bytes int) {
+	for _, address := range p.relays {
+		ip, _, _ := strings.Cut(address, ":")
+		bytes += p.packets.Traffic(ip).Bytes
+	}
+	return bytes
+}
+
 // Its handshakes would take many minutes under the race detector.
 func TestThinRelaysRecoverOnceAPeakHasPassed(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still in the network
-		const usual = 60
-		p := newPayday(t)
-		p.offer(usual, 5*time.Second)
-		peak := p.offer(4*usual, 15*time.Second)
-		p.offer(usual, 25*time.Second)
-		after := p.offer(usual, 5*time.Second)
-		p.paying.Wait()
-		t.Logf("%.2f paid within a second at the peak, and %.2f afterwards", peak(), after())
-		if peak() > 0.6 || after() < 0.7 {
-			t.Error("the peak must fill the relays, and the usual load must not")
-		}
-	})
-}
-
-func TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded(t *testing.T) {
-	t.Parallel()
-	bubble.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Minute) })
-		const usual = 60
-		p := newPayday(t)
+		const usual, relays, uplink, peakSeconds = 60, 6, 125_000, 15
+		p := newPaydayOf(t, relays, uplink, 25)
 		before := p.offer(usual, 5*time.Second)
-		p.offer(4*usual, 15*time.Second)
+		sentBefore := p.sentByRelays()
+		peak := p.offer(4*usual, peakSeconds*time.Second)
+		filled := float64(p.sentByRelays()-sentBefore) / (relays * uplink * capShare * peakSeconds)
 		p.offer(usual, 6*time.Second) // until the last of the peak's payments has run out of time
-		after := p.offer(usual, 3*time.Second)
+		soon := p.offer(usual, 3*time.Second)
+		p.offer(usual, 16*time.Second)
+		later := p.offer(usual, 5*time.Second)
 		p.paying.Wait()
-		t.Logf("%.2f paid within a second before the peak, and %.2f afterwards", before(), after())
-		if after() <= 0.9*before() {
+		t.Logf("%.2f paid within a second before the peak, %.2f during it, %.2f soon after, and %.2f later", before(), peak(), soon(), later())
+		if t.Logf("the peak took %.2f of the caps", filled); filled < 0.8 || peak() > 0.7 {
+			t.Error("the peak must fill the relays")
+		}
+		if peak() < 0.3 {
+			t.Error("the peak has started a collapse")
+		}
+		if soon() <= 0.9*before() || later() < 0.9 {
 			t.Error("the relays have stayed full, though the load would fit")
 		}
 	})

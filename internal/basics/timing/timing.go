@@ -95,6 +95,8 @@ const (
 	ShedStep = 8 * time.Millisecond
 	// CappedQueue is the longest that a packet waits for its share of a bandwidth cap.
 	CappedQueue = 100 * time.Millisecond
+	// Jam is the wait for that share from which voters are told of it.
+	Jam = CappedQueue * 3 / 4
 )
 
 // Admission, which docs/formats/visits.md describes.

@@ -10,7 +10,8 @@ import (
 // IsAsk reports whether the frame may bring its receiver new work.
 func (f *Frame) IsAsk() bool { return f.Type == TypeCall || f.Type == TypeSend && f.Asks }
 
-// Yields reports whether an ask is from a device that some relay has just refused, and so goes after fresh ones. It says that by its class.
+// Yields reports whether an ask is from a device that has been refused or left unanswered, and so goes after fresh ones.
+// It says that by its class.
 func (f *Frame) Yields() bool { return f.Class == Feed }
 
 // Mark follows the first frame of a visit. It counts the visits that the relay has let through to the host, from a random start.
@@ -38,6 +39,12 @@ type Grant struct {
 	Visits uint8
 }
 
+// Release is a grant with no numbers. It ends the last, which would otherwise hold visitors back until it lapsed.
+var Release = Frame{Type: TypeGrant}
+
+// CreditWanted is the same on the way down. It tells a host that has been silent that the relay is holding its visitors back.
+var CreditWanted = Frame{Type: TypeGrant}
+
 // Frame wraps the grant.
 func (g Grant) Frame() Frame {
 	return Frame{Type: TypeGrant, Body: append(g.Read.Frame().Body, g.Visits)}
@@ -51,7 +58,7 @@ func ParseGrant(b []byte) (Grant, bool) {
 	return Grant{Mark(binary.BigEndian.Uint32(b)), b[4]}, true
 }
 
-// waitUnit is that of the one byte in a frame of [TypeWait].
+// waitUnit is that of the one byte in a frame of [TypeWait] or [TypeJam].
 const waitUnit = 10 * time.Millisecond
 
 // WaitBody says how long to keep from a host. Zero says that the visit is not refused, but that answers will be slow.

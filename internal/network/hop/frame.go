@@ -37,6 +37,10 @@ const (
 	TypeMark
 	TypeGrant
 	TypeWait
+	// TypeJam tells a voter how long a frame of class [Quorum] has waited for the relay's cap.
+	TypeJam
+	// TypeSilent says that an ask was dropped, since its host is saying nothing to anyone.
+	TypeSilent
 	types
 )
 
@@ -81,7 +85,7 @@ type Frame struct {
 
 func (t Type) hasConn() bool { return t == TypeSend || t == TypeCalled || t == TypeAbsent }
 func (t Type) hasDevice() bool {
-	return t == TypeCall || t == TypeCalled || t == TypeAbsent || t == TypeWait
+	return t == TypeCall || t == TypeCalled || t == TypeAbsent || t == TypeWait || t == TypeSilent
 }
 
 // Size is how many bytes [Frame.Append] adds.

@@ -110,12 +110,17 @@ func (c *circuit) explain(now time.Time, at *relayconn.Conn, wait time.Duration)
 func (c *circuit) isInDoubt(now time.Time) bool {
 	switch t := &c.choice; {
 	case c.route.relay != nil:
-		return t.detour || c.route.relay.Outdone(now)
+		return t.detour || c.shuns(now, c.route.relay)
 	case c.route.isDirect():
 		return t.indirect > 0 && link.ClearlyLonger(c.Estimate().Wait(), t.indirect)
 	default:
 		return true
 	}
+}
+
+// shuns reports whether this end would have the circuit go by another relay than one.
+func (c *circuit) shuns(now time.Time, at *relayconn.Conn) bool {
+	return at.Outdone(now) || c.Quorum && at.Jammed(now, 4*timing.Jam)
 }
 
 // rivals returns the peer's other relays that may be better, in the order to try them. Those that need no dial come
@@ -124,7 +129,7 @@ func (c *circuit) rivals(now time.Time) []*relayconn.Conn {
 	relays, _ := c.peer.candidates()
 	relays = slices.DeleteFunc(relays, func(other *relayconn.Conn) bool {
 		other.Retry(now, false) // nothing else may ever find that it is back
-		return other == c.route.relay || other.Down() || other.Outdone(now)
+		return other == c.route.relay || other.Down() || other.Outdone(now) || c.Quorum && other.Jammed(now, timing.MinRelayRest)
 	})
 	cost := func(other *relayconn.Conn) int {
 		switch {

@@ -199,6 +199,7 @@ func (c *circuit) serve(now time.Time) time.Time {
 	}
 	unread := p.mesh.relays.Unread(now)
 	c.Patient = p.isSlow(now) && !c.Quorum || unread > timing.LineWait
+	c.Jammed = c.route.relay != nil && c.route.relay.Jammed(now, timing.MaxResendGap)
 	mayResend := func(age time.Duration) bool {
 		if c.Patient { // only a resend brings fresh word that it is there, so the budget has no say
 			return age >= max(c.route.lag(now), timing.SlowResend+2*unread)
@@ -217,7 +218,7 @@ func (c *circuit) serve(now time.Time) time.Time {
 func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
 	p, m := c.peer, c.peer.mesh
 	c.Quorum = m.directory.storing > 0 && p.is().voter
-	flags := m.flagsFor(now, c.route)
+	flags := c.flagsFor(now, c.route)
 	for ; packets < turnPackets; packets++ {
 		packet, channel := c.Next(now, m.awake.scratch(), queue, flags)
 		if packet == nil {
@@ -253,11 +254,11 @@ func (p *peer) isAsking(packet []byte) bool {
 }
 
 // flagsFor is what a packet says of this device, and of its leg of the route.
-func (m *Mesh) flagsFor(now time.Time, way route) session.Flags {
-	if way.relay != nil && way.relay.Outdone(now) {
-		return m.flags() | session.Detour
+func (c *circuit) flagsFor(now time.Time, way route) session.Flags {
+	if way.relay != nil && c.shuns(now, way.relay) {
+		return c.peer.mesh.flags() | session.Detour
 	}
-	return m.flags()
+	return c.peer.mesh.flags()
 }
 
 // send adds a session's packet to the batch.
@@ -277,7 +278,7 @@ func (m *Mesh) send(now time.Time, to *peer, way route, class hop.Class, packet 
 		way.relay.Send(now, hop.Frame{Type: hop.TypeSend, Class: class, ToStorage: stores, Asks: asks, Conn: way.conn, Body: packet})
 	default: // a full relay makes room only for storage, and a hinted device can't prove that before it is reached
 		stores := to.is().voter || m.directory.unproven[to.id] > 0
-		if class == hop.Live && to.comesBack(now) {
+		if class == hop.Live && to.yields(now) {
 			class = hop.Feed
 		}
 		way.relay.Send(now, hop.Frame{Type: hop.TypeCall, Class: class, ToStorage: stores, Device: to.id, Body: packet})

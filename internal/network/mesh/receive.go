@@ -83,6 +83,10 @@ func (m *Mesh) receiveFrame(now time.Time, at *relayconn.Conn, f hop.Frame) {
 		}
 	case hop.TypeMark:
 		at.Marked(now, f.Body, !m.directory.knows(at.Sender))
+	case hop.TypeGrant:
+		at.Presumed(now)
+	case hop.TypeSilent:
+		m.toldOfSilence(at, f.Device)
 	case hop.TypeWait:
 		m.toldToWait(now, at, f)
 	case hop.TypeReply:

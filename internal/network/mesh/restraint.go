@@ -100,9 +100,16 @@ func (p *peer) isBusy(now time.Time) bool { return now.Before(p.facts.busyUntil.
 // isSlow reports whether a late answer is likelier to be in the host's queues than lost.
 func (p *peer) isSlow(now time.Time) bool { return now.Before(p.restraint.slowUntil) }
 
-// comesBack reports whether the device has been kept from the peer, which has not been heard since. See [hop.Frame.Yields].
+// comesBack reports whether the device has been kept from the peer, which has not been heard since.
 func (p *peer) comesBack(now time.Time) bool {
 	return p.restraint.heldAt.After(p.heardAt) && now.Sub(p.restraint.heldAt) < timing.Search
+}
+
+// yields reports whether the device's asks go after those of devices that can still be served in good time.
+// See [hop.Frame.Yields].
+func (p *peer) yields(now time.Time) bool {
+	v := p.visit
+	return p.comesBack(now) || v != nil && !v.Answered() && v.Repeats() > 1 && !v.Over(now)
 }
 
 // trustsRelay reports whether no other way to a busy host is worth trying yet.

@@ -41,15 +41,14 @@ func (v visited) say(r *testRelay, wait time.Duration) {
 	v.phone.fromRelay(r, hop.Frame{Type: hop.TypeWait, Device: v.host.id, Body: hop.WaitBody(wait)})
 }
 
-// count counts the phone's packets from now on, and drops those to one relay.
-func (v visited) count(t *testing.T, deaf *testRelay) *atomic.Int64 {
+// count counts the phone's packets from now on. One relay passes nothing to the host, though it answers the phone's pings.
+func (v visited) count(t *testing.T, liar *testRelay) *atomic.Int64 {
 	var sent atomic.Int64
 	worldOf(t).SetFilter(func(from, to netip.AddrPort, _ []byte) bool {
-		if from.Addr().String() != ownHost {
-			return true
+		if from.Addr().String() == ownHost {
+			sent.Add(1)
 		}
-		sent.Add(1)
-		return to.String() != deaf.address.HostPort
+		return from.String() != liar.address.HostPort || to.Addr().String() == ownHost
 	})
 	return &sent
 }

@@ -249,6 +249,8 @@ func (c *circuit) timedOut(now time.Time, pinged bool) (goOn bool) {
 	longSilence := timing.TryElsewhere + 2*delay
 	if silence < longSilence {
 		c.judgeAt = timing.Earlier(c.judgeAt, now.Add(longSilence-silence)) // the next timeout may be a second later
+	} else if since := p.restraint.since; p.trustsRelay(now) && !since.IsZero() {
+		c.judgeAt = timing.Earlier(c.judgeAt, since.Add(timing.RelayWord))
 	}
 	// A server leaves it to a phone to move first, or every stall would be probed from both ends.
 	routeInDoubt := at == nil || at.Suspect() && (!p.isSleeper() || p.mesh.directory.storing == 0) || silence >= longSilence
@@ -268,7 +270,8 @@ func (c *circuit) probeElsewhere(now time.Time) {
 	// A relay that is merely late keeps its place among the likely ones, or a slow link would lead to them all.
 	others := slices.DeleteFunc(slices.Clone(relays), (*relayconn.Conn).Down)
 	others = slices.DeleteFunc(others[:min(len(others), likely)], func(other *relayconn.Conn) bool {
-		return other.Suspect() || route{relay: other} == c.route
+		// The present one is worth a call in case it has forgotten the route, unless it is still speaking of the peer.
+		return other.Suspect() || other == c.route.relay && (c.route.conn == 0 || p.isSlow(now))
 	})
 	if c.probes > 0 || len(others) == 0 || c.Silence(now) > timing.TryElsewhere {
 		c.probeThroughVoter(now, c.probes)

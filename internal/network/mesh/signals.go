@@ -60,8 +60,11 @@ func (p *punch) shun(now time.Time) {
 }
 
 func (c *circuit) signal(now time.Time, way route, body []byte) {
-	m := c.peer.mesh
-	m.send(now, c.peer, way, hop.Live, c.Signal(now, m.awake.scratch(), body, m.flagsFor(now, way)))
+	m, class := c.peer.mesh, hop.Live
+	if c.Quorum { // a probe must meet the queues that the session would
+		class = hop.Quorum
+	}
+	m.send(now, c.peer, way, class, c.Signal(now, m.awake.scratch(), body, c.flagsFor(now, way)))
 }
 
 // token can be learned only by receiving at the address, so its echo proves that the peer is there (RFC 9000, section 8.2).

@@ -41,6 +41,8 @@ type visit struct {
 	asking, timed bool
 	// givenUp says that a call is being made instead. The visit sends nothing then, unless its first reply was only late.
 	givenUp bool
+	// hostSilent says that the host answers nobody, by a relay's word. Calls would only wait for it, and cost it far more.
+	hostSilent bool
 	// firstTrip is how long that reply took.
 	firstTrip time.Duration
 }
@@ -137,7 +139,7 @@ func (p *peer) post(now time.Time, packet []byte, echo bool) {
 	if p.restrainVisit(now) {
 		return
 	}
-	if p.comesBack(now) {
+	if p.yields(now) {
 		class = hop.Feed
 	}
 	v.sentAt, v.silentSince, p.usedAt = now, cmp.Or(v.silentSince, now), now
@@ -185,7 +187,7 @@ func (p *peer) repeat(now time.Time) {
 		return
 	case v.Repeats() == letter.MaxRepeats && now.Sub(v.silentSince) < link.RepeatAfter(v.firstTrip) && v.Answered(): // or the way is
 		return
-	case v.silences == silentRepeats && !v.Answered() || v.Repeats() == letter.MaxRepeats:
+	case v.silences == silentRepeats && !v.Answered() && !v.hostSilent || v.Repeats() == letter.MaxRepeats:
 		p.abandonVisit(now)
 		return
 	}
@@ -263,6 +265,13 @@ func (p *peer) visitAbsent(now time.Time, at *relayconn.Conn) {
 		p.abandonVisit(now)
 	} else {
 		p.sendRepeat(now)
+	}
+}
+
+// toldOfSilence takes a relay's word that a host answers nobody. It vouches for nothing, and only puts a call off.
+func (m *Mesh) toldOfSilence(at *relayconn.Conn, host ids.Device) {
+	if p := m.peers.byID[host]; p != nil && p.visit != nil && p.visit.at == at {
+		p.visit.hostSilent = true
 	}
 }
 

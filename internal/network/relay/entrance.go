@@ -2,6 +2,7 @@ package relay
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/pace"
@@ -27,6 +28,8 @@ var errNoRoom = errors.New("the relay's link is full")
 type entrant struct {
 	// enteredAt is when it was let in or has since asked, and barredAt when it was last refused.
 	enteredAt, barredAt time.Time
+	// jamToldAt, in Unix nanoseconds, needs no lock.
+	jamToldAt atomic.Int64
 }
 
 // crowdWait is what the link's pace goes by. A flow counts only for what is served before a newcomer's second turn, so a few

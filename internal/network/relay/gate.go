@@ -23,6 +23,8 @@ const (
 	heldAsks = 4
 	// silentAsks is how many a host that sends nothing is given.
 	silentAsks = 4
+	// firstWindow is how many visits it is given once it speaks again.
+	firstWindow = 2
 	// nudgeAfter is how long it may leave one unanswered before it is told to speak.
 	nudgeAfter = timing.LineWait / 3
 	// visitsAtOnce is how many of a connection's visits are remembered. One that is forgotten only needs credit again.
@@ -71,7 +73,10 @@ type host struct {
 	// doubtedAt, and last at nudgedAt.
 	unanswered                   int
 	askedAt, doubtedAt, nudgedAt time.Time
-	line                         line
+	// wasSilent says that asks have been dropped for that. It last spoke again at presumedAt.
+	wasSilent  bool
+	presumedAt time.Time
+	line       line
 }
 
 func (h *host) isPressed(now time.Time) bool {
@@ -86,8 +91,25 @@ func (h *host) hasCredit(now time.Time) bool { return !h.isPressed(now) || int32
 func (t *turn) standsStill(g *guest) bool {
 	if g.heard.Load() >= g.askedAt.UnixNano() || g.unanswered == 0 {
 		g.unanswered, g.askedAt, g.doubtedAt, g.nudgedAt = 0, t.now, time.Time{}, time.Time{}
+		if g.wasSilent {
+			t.presumeGrant(g)
+		}
+		g.wasSilent = false
 	}
 	g.unanswered++
+	g.wasSilent = t.isSilent(g) || g.wasSilent // though its grant has lapsed meanwhile
+	return g.wasSilent
+}
+
+// presumeGrant keeps the crowd that has gathered in a host's silence from coming all at once, before the host has felt it.
+func (t *turn) presumeGrant(g *guest) {
+	g.limit, g.presumedAt = g.count+firstWindow, t.now
+	g.grantedAt.Store(t.now.UnixNano())
+	t.sendAtOnce(g, hop.CreditWanted)
+}
+
+// isSilent also nudges the host, if that is due.
+func (t *turn) isSilent(g *guest) bool {
 	silence := t.now.Sub(g.askedAt)
 	if g.isPressed(t.now) { // its next grant will show that it reads, and nudges would only lengthen its line
 		return g.unanswered > silentAsks && silence > timing.LineWait
@@ -136,7 +158,13 @@ func (t *turn) pass(from, to *guest, f *hop.Frame, asks bool, source fairshare.S
 			v.open, v.at = true, t.now
 		}
 		t.offer(from, to, f)
-	case t.now.Before(v.awayUntil) || t.standsStill(to) || len(v.held) == heldAsks || pressed && t.isRepeat(v, f):
+	case !t.now.Before(v.awayUntil) && t.standsStill(to):
+		t.metrics.dropped[f.Class].Inc()
+		if f.Yields() && from.salted.Load() { // most have done without the host by then
+			t.offer(to, from, &hop.Frame{Type: hop.TypeSilent, Class: hop.Live, Device: to.Device})
+		}
+		return
+	case t.now.Before(v.awayUntil) || len(v.held) == heldAsks || pressed && t.isRepeat(v, f):
 		t.metrics.dropped[f.Class].Inc()
 		return
 	case v.open:
@@ -250,11 +278,18 @@ func (t *turn) sendAtOnce(to *guest, f hop.Frame) {
 // grant takes a host's credit. Only the newest packet from a proved address has any, so a replay closes no gate.
 func (t *turn) grant(to *guest, body []byte, a arrival) {
 	g, ok := hop.ParseGrant(body)
-	if !ok || !a.newest || a.doubted {
+	if !ok && len(body) > 0 || !a.newest || a.doubted {
 		return
 	}
 	t.gate.mu.Lock()
 	defer t.gate.mu.Unlock()
+	if !ok { // a [hop.Release]
+		if t.now.Sub(to.presumedAt) >= timing.GrantLife { // or it may be from before the host knew of the crowd
+			to.grantedAt.Store(0)
+			t.serveLine(to)
+		}
+		return
+	}
 	if to.count-g.Read > 1<<16 { // it has read no mark of this count yet
 		g.Read = to.count
 	}

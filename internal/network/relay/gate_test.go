@@ -36,7 +36,7 @@ func (h *testHost) callers() (devices []ids.Device) {
 	for _, f := range frames {
 		if f.Type == hop.TypeMark {
 			h.mark, _ = hop.ParseMark(f.Body)
-		} else {
+		} else if f.Type != hop.TypeGrant {
 			devices = append(devices, f.Device)
 		}
 	}
@@ -132,6 +132,52 @@ func TestLittlePilesUpForAHostThatStandsStill(t *testing.T) {
 			t.Error("it was given nothing once it had spoken")
 		}
 	})
+}
+
+func TestAReleaseEndsAGrantAtOnce(t *testing.T) {
+	withRelay(t, Config{}, func(t *testing.T, r *rig) {
+		h, v := r.host("host"), r.visitor("phone")
+		h.grant(0)
+		v.offer(h.call())
+		if h.send(hop.Release); len(h.callers()) != 1 {
+			t.Error("the visit is still held")
+		}
+	})
+}
+
+func TestTheCrowdAtAHostThatWasSilentComesInByCredit(t *testing.T) {
+	for name, wasPressed := range map[string]bool{"calm": false, "pressed": true} {
+		t.Run(name, func(t *testing.T) {
+			withRelay(t, Config{}, func(t *testing.T, r *rig) {
+				h := r.host("host")
+				if wasPressed {
+					h.grant(100)
+				}
+				for i := range 30 {
+					r.visitor(i).offer(h.call())
+					time.Sleep(100 * time.Millisecond)
+				}
+				if n := len(h.callers()); n > silentAsks {
+					t.Errorf("it was given %d in its silence", n)
+				}
+				late, call := r.visitor("late"), h.call()
+				call.Class = hop.Feed
+				late.offer(call)
+				if frames, _ := late.take(); !slices.ContainsFunc(frames, func(f hop.Frame) bool { return f.Type == hop.TypeSilent }) {
+					t.Errorf("one that has long been asking got %+v", frames)
+				}
+
+				h.ping(true)
+				for i := range firstWindow + 2 {
+					r.visitor(-1 - i).offer(h.call())
+					h.send(hop.Release) // as one that it sent in its stall
+				}
+				if n := len(h.callers()); n != firstWindow || len(h.grant(2)) != 2 {
+					t.Errorf("%d came in before it had given credit, or the rest did not follow that", n)
+				}
+			})
+		})
+	}
 }
 
 func TestAPhoneOfTheFifthReleaseIsToldThatAHostIsBusy(t *testing.T) {

@@ -197,10 +197,22 @@ func (s *shaper) release(now time.Time, out []queued) (_ []queued, more bool) {
 func (t *turn) sendDue() (more bool) {
 	t.due, more = t.shaper.release(time.Now(), t.due[:0])
 	for i := range t.due {
-		t.deliver(t.due[i].to, &t.due[i].frame, t.due[i].mark)
+		q := &t.due[i]
+		if t.deliver(q.to, &q.frame, q.mark); q.frame.Class == hop.Quorum {
+			t.reportJam(q.to, t.now.Sub(q.at))
+		}
 	}
 	clear(t.due)
 	return more
+}
+
+// reportJam tells a voter what its pings can't show, since they wait in another class. A relay that voters have filled
+// refuses everyone else, and would seem the quickest of all.
+func (t *turn) reportJam(to *guest, waited time.Duration) {
+	if now := t.now.UnixNano(); waited > timing.Jam && to.salted.Load() && time.Duration(now-to.jamToldAt.Load()).Abs() > timing.Jam {
+		to.jamToldAt.Store(now)
+		t.sendAtOnce(to, hop.Frame{Type: hop.TypeJam, Body: hop.WaitBody(waited)})
+	}
 }
 
 // shape sends what has waited for the cap, though no more packets come.

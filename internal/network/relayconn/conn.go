@@ -257,7 +257,7 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 	}
 	judged, news := false, false
 	for f := range hop.Frames(frames) {
-		if f.Type == hop.TypeStatus || f.Type == hop.TypeBye || f.Type == hop.TypeAbsent || f.Type == hop.TypeTally {
+		if f.Type == hop.TypeStatus || f.Type == hop.TypeBye || f.Type == hop.TypeAbsent || f.Type == hop.TypeTally || f.Type == hop.TypeJam {
 			if !judged {
 				judged, news = true, c.advance(serial.Counter)
 			}
@@ -272,6 +272,8 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 			if tally, ok := hop.ParseTally(f.Body); ok {
 				c.noteTally(now, tally)
 			}
+		case hop.TypeJam:
+			c.noteJam(now, f.Body)
 		case hop.TypeBye:
 			c.fail(now, "it has stopped")
 			return

@@ -37,6 +37,10 @@ type credit struct {
 	// granted is the latest grant, which left at grantedAt.
 	granted   hop.Grant
 	grantedAt time.Time
+	// holds says that the relay may be going by a grant.
+	holds bool
+	// presumedAt is when the relay last began to hold visitors back unasked.
+	presumedAt time.Time
 	// visits counts those that have been given back, and fades by half each second from fadedAt.
 	visits    float64
 	fadedAt   time.Time
@@ -89,10 +93,10 @@ func (c *Conn) Marked(now time.Time, body []byte, stranger bool) {
 		return
 	case news <= 0 && news > -1<<10:
 		if news == 0 {
-			c.grantedAt = time.Time{} // the relay repeats it, so a grant may have been lost
+			c.grantedAt, c.holds = time.Time{}, true // the relay repeats it, so a grant or a release may have been lost
 		}
 		return
-	case !c.set.pace.Pressed() || news < 0 || news > c.window(): // it has a new count, or had no grant
+	case !c.goesByCredit(now) || news < 0 || news > c.window(): // it has a new count, or had no grant
 		news = 1
 	}
 	if c.read = mark; stranger {
@@ -100,6 +104,14 @@ func (c *Conn) Marked(now time.Time, body []byte, stranger bool) {
 		c.visits++
 	}
 	c.owed = min(c.owed+news, c.window())
+}
+
+// Presumed takes a relay's word that it has held visitors back while the host was silent, and now waits for credit.
+func (c *Conn) Presumed(now time.Time) { c.presumedAt = now }
+
+// goesByCredit reports whether the relay is to be sent grants. No relay's word slows the visitors of another.
+func (c *Conn) goesByCredit(now time.Time) bool {
+	return c.set.pace.Pressed() || now.Sub(c.presumedAt) < timing.GrantLife
 }
 
 func (c *Conn) window() int {
@@ -125,11 +137,16 @@ func (s *Set) Pull(now time.Time, wait time.Duration) (again time.Time) {
 			break
 		}
 	}
+	for _, c := range s.tended {
+		if c.goesByCredit(now) {
+			c.renewCredit(now)
+		} else if c.holds {
+			c.holds = false
+			c.write(now, new(hop.Release))
+		}
+	}
 	if !s.pace.Pressed() {
 		return time.Time{}
-	}
-	for _, c := range s.tended {
-		c.renewCredit(now)
 	}
 	return cmp.Or(again, now.Add(pace.Interval))
 }
@@ -145,7 +162,7 @@ func (c *Conn) renewCredit(now time.Time) {
 	grant := hop.Grant{Read: c.read, Visits: uint8(max(c.window()-c.owed, 0))}
 	more := int32(grant.Read+hop.Mark(grant.Visits)-c.granted.Read-hop.Mark(c.granted.Visits)) > 0
 	if more || now.Sub(c.grantedAt) > timing.GrantLife/4 {
-		c.granted, c.grantedAt = grant, now
+		c.granted, c.grantedAt, c.holds = grant, now, true
 		c.write(now, new(grant.Frame()))
 	}
 }

@@ -59,6 +59,29 @@ func TestNeitherALyingRelayNorStrangersTakeAnotherRelaysCredit(t *testing.T) {
 	}
 }
 
+func TestCreditIsGivenWhileItIsNeededAndThenReleased(t *testing.T) {
+	p := newPulled(2)
+	asking, other := p.relays[0], p.relays[1]
+	asking.Presumed(p.now)
+	if p.Pull(p.now, 0); !asking.holds || other.holds || p.Pressed() {
+		t.Error("the relay that asks must get credit, and hold no other's visitors back")
+	}
+	if p.Pull(p.now.Add(timing.GrantLife), 0); asking.holds {
+		t.Error("it was not released")
+	}
+	p.run(0, false)
+	for ; p.Pressed(); p.now = p.now.Add(time.Millisecond) {
+		if !other.holds {
+			t.Fatal("a relay was released under pressure")
+		}
+		p.Take()
+		p.Pull(p.now, 0)
+	}
+	if other.holds || p.Waiting() != len(p.relays) {
+		t.Errorf("%d packets left as the pressure ended", p.Waiting())
+	}
+}
+
 func TestPacketsThatWaitedOutAPauseAreSoonForgotten(t *testing.T) {
 	s, now := newSet(), time.Now()
 	s.NoteRead(now, &datagram.Packet{Waited: 3 * time.Second})

@@ -37,6 +37,8 @@ type leg struct {
 	// scar is the most that an ailment has added to the wait, and lossScar the same for one with no queue. They are faded as of scarredAt.
 	scar, lossScar time.Duration
 	scarredAt      time.Time
+	// jammedAt is when the relay last said that voters' frames queue for its cap.
+	jammedAt time.Time
 	// reviewAt is when the leg will next be looked at, and reviewer the index of the session that will.
 	reviewAt time.Time
 	reviewer uint32
@@ -96,6 +98,16 @@ func (c *Conn) HasFaredAsWell(now time.Time, other *Conn) bool {
 	const sameOrder, healed = 3, timing.HostDelay / 4
 	return !c.Outdone(now) && c.scarAt(now) <= sameOrder*other.scarAt(now)+healed
 }
+
+// noteJam leaves a scar, so that the leg draws no circuit by its quick pings.
+func (l *leg) noteJam(now time.Time, body []byte) {
+	if wait, ok := hop.ParseWait(body); ok {
+		l.jammedAt, l.scar, l.lossScar, l.scarredAt = now, max(l.scarAt(now), wait), l.faded(now, l.lossScar), now.Round(0)
+	}
+}
+
+// Jammed reports whether voters' frames have queued at the relay within some time.
+func (c *Conn) Jammed(now time.Time, within time.Duration) bool { return now.Sub(c.jammedAt) < within }
 
 func (l *leg) hurt(now time.Time, by time.Duration) {
 	l.scar, l.lossScar, l.scarredAt = max(l.scarAt(now), by), l.faded(now, l.lossScar), now.Round(0)

@@ -34,7 +34,7 @@ func (s *Session) Next(now time.Time, b []byte, q *Queue, flags Flags) (packet [
 			continue
 		}
 		out := s.sender(c)
-		out.quorum = c != Bulk && s.Quorum
+		out.quorum = c != Bulk && s.Quorum && !s.Jammed
 		if q != nil {
 			out.budget = q.Budget
 		}

@@ -83,6 +83,8 @@ type Session struct {
 	Quorum bool
 	// Patient says that answers are known to be late, so that even storage resends no more than any device. The owner keeps it current.
 	Patient bool
+	// Jammed says that the packets queue only behind other voters', from whom pressing on would take as much as it gained.
+	Jammed bool
 
 	keys
 	nonce  [12]byte
