@@ -701,3 +701,11 @@ A model that wrote none of them compared the tests, the lab and CI with b93fcbfe
 That reader agrees with the verdicts above on the thin relays' larger peak, the twelve relays' 80% and the woken phone's 8 packets. It adds two things.
 No test demands the four packets of a payment whose voters share a relay, since the mesh's exact count is 6, with echoes.
 And the simulator keeps its number of seeds, so its earlier changes of members and disks get a sixth fewer trials.
+
+### The tests of collapse
+
+| Change | Verdict |
+|---|---|
+| `TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded` is now part of `TestThinRelaysRecoverOnceAPeakHasPassed`, which had the same load, and keeps its demand. The later share must be 0.9, not 0.7, and that at the peak at least 0.3. That the peak fills the relays was inferred from a share of at most 0.6, which sound runs came within 0.02 of. They must now send 80% of their caps, with a share of at most 0.7 | Not yet read |
+| `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` demands 0.9 throughout, where it had 0.8, an expected failure 5 s after the stall, and 0.5 after 20 s. A second of the usual load now follows each measured spell, since the stall caught the last 8% of the one before it | Not yet read |
+| The liar in `TestALyingRelayHoldsADeviceUpOnlyBriefly` dropped the phone's packets, while its words bypassed the connection. So it seemed dead at a keepalive, which drew four pings and could free the phone early. It now answers pings, and drops what is for the host. The limits are unchanged | Not yet read |
