@@ -26,7 +26,7 @@ The first three were found by reading. An insert-only table also gave away its l
 
 ## What the tests found
 
-`TestAWindowAnswersAsSQLiteDoes` gives random statements to a member with `read` and to one that is granted everything. It found two wrong answers: a column of type `ANY` converts nothing only in a strict table, and SQLite compares the values of an `IN` by other rules when it hands them to a virtual table one by one. A table now takes the list whole. A keyed view still takes them singly, so a text key can match a number from a column with no type.
+`TestAWindowAnswersAsSQLiteDoes` gives random statements to a member with `read` and to one that is granted everything. It found two wrong answers: a column of type `ANY` converts nothing only in a strict table, and SQLite compares the values of an `IN` by other rules when it hands them to a virtual table one by one. A table now takes the list whole. So does a keyed view, [since later](#a-computed-columns-affinity).
 
 `TestNoRawMessageGetsAConfinedMemberAnythingHidden` takes its kinds of message from the protocol's description. It found that a voter which stands by for a watcher sent the pages' checksum, by the one path that encodes a message for many receivers. That path now asks the same filter.
 
@@ -64,10 +64,31 @@ A model that had written none of it read each path by which something reaches a 
 | The hosts' room | The message of `disk_full` | It has no figure for such a member. By reading, with no test |
 | An ordinary member's device | One that mends its replica in a recovery called any device that had not reported dropping its copy | It passes over confined ones. By reading, with no test |
 
-Some 60 statements were then written by hand to tell the window from SQLite, and two kinds did. A change to a view with a random column found none of its rows again, and reported success. It is now refused. And a view's computed column has no affinity, which a virtual table can't declare, so it compares otherwise with a `TEXT` column. A real view over each pane would mend that, but could not be written to. It is a known issue.
+Some 60 statements were then written by hand to tell the window from SQLite, and two kinds did. A change to a view with a random column found none of its rows again, and reported success. It is now refused. And a view's computed column has no affinity, which a virtual table can't declare, so it compares otherwise with a `TEXT` column. That was [mended later](#a-computed-columns-affinity).
 
 In a browser, `membership()` said that a device was not confined until its first outline came. A join now waits for that.
 
 What held, on real processes with a54737ec: a grant was refused while one voter was old; an old member with a copy got nothing after the grant, but could still pay and read remotely; and an old voter could not open the strand again. A confined device then followed a recovery, with a queued write and an open live query, which also showed a restore, a redefined view and the loss of its grant. When the old voter leads, the refusal says only that `select` is no capability.
 
 The leak that "Left open" describes did not show with the one joined view that was tried. Timing was not measured, and letters and pools were only read.
+
+## A computed column's affinity
+
+SQLite has an affinity that no type names. `viewGetColumnNames` gives a view's computed column `SQLITE_AFF_NONE`, and `sqlite3AddColumn` gives a column with no type `BLOB`. In `sqlite3CompareAffinity` the first takes the other side's affinity, and the second cancels a `TEXT` column's. So `n + 1` equalled `'2'` for a member with `read`, and not in a window.
+
+| Option | Why not |
+|---|---|
+| Declare the column `NUMERIC` | `'02'` then equals 2, and the column's own texts turn into numbers |
+| A real view over the pane, with `+column`, and triggers for its writes | It is plain SQL, but `+column = ?` reaches no virtual table. A view could not be granted by a computed key |
+| Refuse a view that computes a number | Most views that count or sum |
+| Set the one byte in the window's own memory, as the pane is declared | Chosen. It rests on four offsets, like the other such functions in `module.go`, and checks that it finds `BLOB` there |
+
+Only the last was built. `PRAGMA table_xinfo` tells which columns need it, since `sqlite3SubqueryColumnTypes` gives every other column of a view a type that has its affinity.
+
+The test now crosses 11 kinds of a view's column with 6 of a table's, in four statements and under three grants. That showed three more differences, which are gone too.
+
+- A view's column over an `ANY` column of a table that isn't strict converts as `NUMERIC`. We had taken every `ANY` in a view for the strict kind.
+- A keyed view took an `IN` value by value, which SQLite compares by other rules.
+- A lookup by key compared without the other side's affinity, which a virtual table isn't told. It now also fetches the number for a text and the text for a number, and the window compares again.
+
+One difference is meant. In a join with an `INT` column, SQLite has 7 equal `'07'` and `'7e0'`, and a large number equal thousands of long codes. A member that has only the key's grant must not get rows whose keys it doesn't know, so it gets only `'7'`. One that may read the whole view gets them all.

@@ -296,3 +296,18 @@ func (m *module) forgetSize(db *sqlite3.Conn) error {
 	pager[state] = open
 	return nil
 }
+
+// dropAffinity gives a column of the virtual table that has just been declared no affinity, as a view's computed column has.
+// No type says that: a column with none has BLOB's, which keeps a TEXT column's from applying to it in a comparison.
+func (m module) dropAffinity(db *sqlite3.Conn, column int) error {
+	const declaring, table, columns = 428, 4, 4 // sqlite3.pVtabCtx, VtabCtx.pTab and Table.aCol
+	const columnSize, affinity = 12, 5          // of struct Column
+	const blob, none = 'A', '@'
+	handle := uint32(reflect.ValueOf(db).Elem().FieldByName("handle").Uint())
+	at := m.pointerAt(m.pointerAt(m.pointerAt(handle+declaring)+table)+columns) + uint32(column)*columnSize + affinity
+	if m.Buf[at] != blob {
+		return errors.New("this build of SQLite keeps a column's affinity elsewhere")
+	}
+	m.Buf[at] = none
+	return nil
+}

@@ -43,6 +43,9 @@ func (t *paneTable) BestIndex(info *sqlite3.IndexInfo) error {
 		if term.Usable && term.Op == sqlite3.INDEX_CONSTRAINT_EQ && slices.Contains(p.keys, term.Column) &&
 			strings.EqualFold(info.Collation(i), p.columns[term.Column].collation) {
 			info.IdxNum, info.ConstraintUsage[i].ArgvIndex, info.EstimatedCost, info.EstimatedRows = term.Column+1, 1, 10, 10
+			if info.In(i, 1) { // as in planScan
+				info.IdxStr = "IN"
+			}
 			return nil
 		}
 	}
@@ -256,6 +259,11 @@ func giveValue(ctx sqlite3.Context, value any) {
 type viewCursor struct {
 	*paneTable
 	rows [][]any
+	// key is the column by which they are looked up, or -1, and sought has the values of it that are still to come.
+	key    int
+	sought []any
+	// met has the keys of the earlier values' rows, since two values can find the same.
+	met map[string]bool
 	// repeats counts the rows so far with each list of values, as far as they have been asked for their numbers.
 	repeats map[string]int
 	number  int64 // of the present row, once it has been asked for
@@ -263,10 +271,65 @@ type viewCursor struct {
 
 type fetchKey struct{ sql, args string }
 
-func (c *viewCursor) Filter(key int, _ string, args ...sqlite3.Value) (err error) {
-	c.repeats, c.number = nil, 0
-	c.rows, err = c.w.fetch(c.pane(), key-1, goValues(args))
-	return c.fail(err)
+func (c *viewCursor) Filter(key int, plan string, args ...sqlite3.Value) (err error) {
+	*c = viewCursor{paneTable: c.paneTable, key: key - 1}
+	if c.key < 0 {
+		c.rows, err = c.w.fetch(c.pane(), c.key, nil)
+		return c.fail(err)
+	}
+	column := c.pane().columns[c.key]
+	if plan != "IN" {
+		c.sought = column.spellings(goValues(args)[0])
+		return c.seek()
+	}
+	size := 0
+	for v, err := args[0].InFirst(); err == nil; v, err = args[0].InNext() {
+		value, bytes := hookValue(v, nil)
+		if size += bytes + valueOverhead; size > programs.MaxResult {
+			return c.fail(errTooMuchInWindow())
+		}
+		c.sought = append(c.sought, column.spellings(value)...)
+	}
+	return c.seek()
+}
+
+// spellings returns the keys that a value may equal. That depends on the affinity of the comparison's other side, which SQLite
+// doesn't tell a virtual table. It makes the comparison again itself, so one too many does no harm.
+func (c paneColumn) spellings(value any) []any {
+	digits, isText := value.(string)
+	switch {
+	case isNumeric(value) && !c.isNumeric():
+		return []any{value, fmt.Sprint(value)}
+	case !isText || !c.computed:
+		return []any{value}
+	}
+	if whole, err := strconv.ParseInt(digits, 10, 64); err == nil {
+		return []any{value, whole}
+	}
+	if fraction, err := strconv.ParseFloat(digits, 64); err == nil {
+		return []any{value, fraction}
+	}
+	return []any{value}
+}
+
+// seek goes on to the next value that has new rows, once the present one has none left.
+func (c *viewCursor) seek() error {
+	for len(c.rows) == 0 && len(c.sought) > 0 {
+		rows, err := c.w.fetch(c.pane(), c.key, c.sought[:1])
+		if err != nil {
+			return c.fail(err)
+		}
+		keyOf := func(row []any) string { return nameOfRow(row[c.key : c.key+1]) }
+		if c.rows, c.sought = rows, c.sought[1:]; c.met != nil {
+			c.rows = slices.DeleteFunc(slices.Clone(rows), func(row []any) bool { return c.met[keyOf(row)] })
+		} else if len(c.sought) > 0 {
+			c.met = map[string]bool{}
+		}
+		for i := 0; i < len(c.rows) && len(c.sought) > 0; i++ {
+			c.met[keyOf(c.rows[i])] = true
+		}
+	}
+	return nil
 }
 
 // fetch computes a pane, once for each statement. key is the column that has the value, or -1 if there is none.
@@ -275,6 +338,10 @@ func (v *visit) fetch(p *pane, key int, value []any) ([][]any, error) {
 	switch {
 	case key >= 0:
 		sql += " WHERE " + p.quoted(key) + " = ?"
+		// A number equals many texts, such as '07'. To one that has only the key, it must not stand for keys that it doesn't know.
+		if p.whole && isNumeric(value[0]) && !p.columns[key].isNumeric() {
+			sql += " OR " + p.quoted(key) + " >= ''"
+		}
 	case !p.whole && p.keys != nil:
 		return nil, forbidden("reading all of %s needs the capability read or select:%[1]s: add WHERE %s = ?", p.name, p.columns[p.keys[0]].name)
 	case !p.whole:
@@ -324,7 +391,7 @@ func errTooMuchInWindow() error {
 
 func (c *viewCursor) Next() error {
 	c.rows, c.number = c.rows[1:], 0
-	return nil
+	return c.seek()
 }
 
 func (c *viewCursor) EOF() bool { return len(c.rows) == 0 }

@@ -27,6 +27,8 @@ type pane struct {
 
 type paneColumn struct {
 	name, declared, collation string
+	// computed marks a view's column that has no affinity, and so takes that of whatever it is compared with.
+	computed bool
 }
 
 // rowIDColumn is how SQLite numbers the row id among a virtual table's columns.
@@ -103,7 +105,7 @@ func (c *conn) panesOf(held caps.Set) (*panes, error) {
 			return nil, errAbandoned()
 		} else if err == nil && p.columns != nil {
 			all.list = append(all.list, p)
-			fmt.Fprintf(&frame, "%q %q %t %t %v %v\n", p.name, p.declaration(), p.table == nil, p.whole, p.keys, p.identity)
+			fmt.Fprintf(&frame, "%q %#v %t %t %v %v\n", p.name, p.columns, p.table == nil, p.whole, p.keys, p.identity)
 		}
 	}
 	if all.frame = frame.String(); c.panes == nil || len(c.panes) >= maxPaneSets {
@@ -116,7 +118,7 @@ func (c *conn) panesOf(held caps.Set) (*panes, error) {
 func (c *conn) describePane(name string, held caps.Set) (*pane, error) {
 	const columnName, columnType, columnInKey, columnHidden = 1, 2, 5, 6
 	p := &pane{name: name, whole: held.Allows(caps.Select, name)}
-	stored, err := c.query(`SELECT type != 'view', strict OR type = 'view' FROM pragma_table_list(?) WHERE schema = 'main'`, name)
+	stored, err := c.query(`SELECT type != 'view', strict FROM pragma_table_list(?) WHERE schema = 'main'`, name)
 	if err != nil || len(stored) == 0 {
 		return p, err
 	}
@@ -132,11 +134,13 @@ func (c *conn) describePane(name string, held caps.Set) (*pane, error) {
 		if column[columnInKey] != int64(0) {
 			primary = append(primary, len(p.columns))
 		}
+		// A view's column has a type that gives its affinity, or else it has none.
 		declared := text(column[columnType])
+		computed := declared == "" && stored[0][0] != int64(1)
 		if strings.EqualFold(declared, "ANY") && stored[0][1] == int64(1) { // which then converts nothing
 			declared = ""
 		}
-		p.columns = append(p.columns, paneColumn{name: text(column[columnName]), declared: declared})
+		p.columns = append(p.columns, paneColumn{name: text(column[columnName]), declared: declared, computed: computed})
 	}
 	for _, key := range held.KeysOf(name) {
 		if i := p.place(key); i >= 0 {

@@ -45,13 +45,23 @@ func openWindow(p *panes, spareDir string) (*window, error) {
 		for i, granted := range p.list {
 			//nolint:staticcheck // the method that replaces it needs a later Go
 			errs = append(errs, sqlite3.CreateModule(c.db, granted.name, nil, func(db *sqlite3.Conn, _, _, _ string, _ ...string) (*paneTable, error) {
-				return &paneTable{w, i}, db.DeclareVTab(w.granted.list[i].declaration())
+				return &paneTable{w, i}, w.declare(db, w.granted.list[i])
 			}))
 		}
 		c.spoiled = false
 		return errors.Join(errs...)
 	})
 	return w, err
+}
+
+func (w *window) declare(db *sqlite3.Conn, p *pane) error {
+	err := db.DeclareVTab(p.declaration())
+	for i, column := range p.columns {
+		if err == nil && column.computed {
+			err = w.module.dropAffinity(db, i)
+		}
+	}
+	return err
 }
 
 // inWindow runs fn with a window on the member's grants, under this transaction's limits of time and memory.

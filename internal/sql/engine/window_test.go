@@ -19,10 +19,10 @@ CREATE INDEX plain_a ON plain(a);
 CREATE TABLE keyed(k TEXT DEFAULT (uuid7()), a REAL, b TEXT COLLATE RTRIM, n INT DEFAULT 1, PRIMARY KEY (n, k)) WITHOUT ROWID;
 CREATE TABLE loose(c, a ANY, b TEXT, d TEXT AS (b || '!'));
 CREATE TABLE log(what);
-CREATE VIEW front AS SELECT c, a, b FROM plain;
+CREATE VIEW front AS SELECT c, a, b, b + 0 AS n FROM plain;
 CREATE TRIGGER front_add INSTEAD OF INSERT ON front BEGIN INSERT INTO plain(a, b) VALUES (NEW.a, NEW.b); END;
 CREATE TRIGGER front_a INSTEAD OF UPDATE OF a ON front BEGIN INSERT INTO log VALUES (quote(OLD.a) || quote(NEW.a)); END;
-CREATE TRIGGER front_b INSTEAD OF UPDATE OF b ON front BEGIN UPDATE plain SET b = NEW.b WHERE b IS OLD.b AND NEW.b IS NULL; END;
+CREATE TRIGGER front_b INSTEAD OF UPDATE OF b, n ON front BEGIN UPDATE plain SET b = NEW.b WHERE b IS OLD.b AND NEW.b IS NULL; END;
 CREATE TRIGGER front_drop INSTEAD OF DELETE ON front BEGIN INSERT INTO log VALUES (quote(OLD.b)); END;
 INSERT INTO plain(a, b) VALUES ('x', 1), ('X', 2), ('1', 1), ('1.0', NULL), ('x', 1);
 INSERT INTO keyed(k, a, b) VALUES ('p', 1, 'x '), ('q', 2.5, '1');
@@ -37,13 +37,13 @@ func allOf(tables ...string) (can string) {
 
 // A member who is granted everything must get from a window what one with read gets from the strand.
 func TestAWindowAnswersAsSQLiteDoes(t *testing.T) {
-	tables := map[string][]string{"plain": {"id", "a", "b", "c"}, "keyed": {"k", "a", "b"}, "loose": {"c", "a", "b"}, "front": {"c", "a", "b"}}
+	tables := map[string][]string{"plain": {"id", "a", "b", "c"}, "keyed": {"k", "a", "b"}, "loose": {"c", "a", "b"}, "front": {"c", "a", "b", "n"}}
 	r := randomSQL{
 		Rand: rand.New(rand.NewPCG(7, 7)), sources: tables, targets: tables,
 		values: []string{"'x'", "'X'", "'x '", "'1'", "1", "1.0", "2", "13", "NULL", "x'00'", "''"}, traps: []string{"NOT @", "typeof(@)", "coalesce(@, 1)"},
 	}
 	for round := range 40 {
-		can := allOf("plain", "keyed", "loose", "front") + []string{"", "select:front/b,select:front/a"}[round%2]
+		can := allOf("plain", "keyed", "loose", "front") + []string{"", "select:front/b,select:front/a,select:front/n"}[round%2]
 		worlds, members := []*testStrand{newStrand(t, openSchema), newStrand(t, openSchema)}, []programs.Env{member("eve", can+",read"), member("eve", can)}
 		for range 50 {
 			sql := r.pick(r.query(), r.change())
@@ -231,17 +231,47 @@ func TestAChangeFailsIfItCannotFindAViewsRowsAgain(t *testing.T) {
 	s.want("SELECT count(*) FROM t", "2")
 }
 
-// A virtual table's column with no type converts nothing, where a view's computed one takes the other side's type.
-// This test is expected to fail: it passes only for as long as the fault is there.
+// Each kind of column of a view meets each kind of a table's, with the view granted whole, by that column, or both.
 func TestAViewsComputedColumnComparesAsItDoesWithRead(t *testing.T) {
-	s := newStrand(t, `CREATE TABLE t(n INT, x TEXT); INSERT INTO t VALUES (1, '2'); CREATE VIEW v AS SELECT n + 1 AS next, CAST(n + 1 AS INT) AS typed FROM t`)
-	count := func(can, column string) string {
-		tx := s.begin(member("eve", can))
+	s := newStrand(t, `CREATE TABLE t(n INT, r REAL, x TEXT, b, a ANY); CREATE TABLE exact(s ANY) STRICT;
+		INSERT INTO t SELECT value, value, value, value, value FROM json_each('[1, "2", 2, 2.5, "2.5", "x", null]');
+		INSERT INTO exact VALUES (2), ('1');
+		CREATE VIEW v AS SELECT t.*, s, n + 1 AS next, n || '' AS digits, +b AS bare, CAST(n + 1 AS INT) AS typed, 2 AS two FROM t, exact;
+		CREATE TRIGGER gone INSTEAD OF DELETE ON v BEGIN INSERT INTO exact VALUES (OLD.next); END`)
+	answer := func(can, sql string) string {
+		tx := s.begin(member("eve", can+",select:t,select:exact,delete:v"))
 		defer tx.Close()
-		return show(s.run(tx, "SELECT count(*) FROM v JOIN t ON x = "+column).Rows)
+		return fmt.Sprint(sorted(s.run(tx, sql).Rows), s.run(tx, "SELECT count(*) FROM exact").Rows)
 	}
-	equal(t, count("select:t,select:v", "typed"), count("read", "typed"))
-	if count("select:t,select:v", "next") == count("read", "next") {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	for _, column := range strings.Fields("n r x b a s next digits bare typed two") {
+		for _, other := range strings.Fields("t.n t.r t.x t.b t.a +t.b") {
+			for i, sql := range []string{
+				"SELECT v.%[1]s, %[2]s FROM t JOIN v ON v.%[1]s = %[2]s",
+				"SELECT %[1]s FROM v WHERE %[1]s IN (SELECT %[2]s FROM t)",
+				"DELETE FROM v WHERE %[1]s IN (SELECT %[2]s FROM t)",
+				"SELECT v.%[1]s, %[2]s, v.%[1]s < %[2]s, %[2]s IN (SELECT %[1]s FROM v) FROM t, v",
+			} {
+				sql = fmt.Sprintf(sql, column, other)
+				grants, want := []string{"select:v", "select:v,select:v/" + column}, answer("read", sql)
+				if i < 3 {
+					grants = append(grants, "select:v/"+column)
+				}
+				for _, can := range grants {
+					if got := answer(can, sql); got != want {
+						t.Errorf("%s\nwith read: %.300s\nwith %s: %.300s", sql, want, can, got)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestANumberStandsForNoKeyButItsOwnDigits(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE n(n INT); INSERT INTO n VALUES (7); CREATE TABLE t(k TEXT); INSERT INTO t VALUES ('7'), ('07');
+		CREATE VIEW v AS SELECT * FROM t`)
+	for can, want := range map[string]string{"select:v/k": "7", "select:v/k,select:v": "07 7", "read": "07 7"} {
+		tx := s.begin(member("eve", can+",select:n"))
+		equal(t, show(s.run(tx, "SELECT k FROM n JOIN v ON k = n ORDER BY k").Rows), want)
+		tx.Close()
 	}
 }
