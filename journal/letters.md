@@ -114,7 +114,15 @@ With the limit of three voters lifted, seed 114 of the test of two recoveries fa
 The host had called it before the visit was proved, and dropped that call at the next letter, but the device had taken it up. When that dead session closed, the device began a visit, whose first letter ended its older, live session at the host.
 It then fell back on that one, and so on for 4 s. Now a device begins no visit while it has any session with the host (`TestADeviceBeginsNoVisitWhileItHasASessionLeft`). The dropped call remains, and in the trace it cost 1.2 s.
 
-**Still open.** A former voter can forge the verdict of a write that was in doubt when the device went to sleep, if the app has run on since and no round has yet shown the removal. It could have told the same lie while it voted.
+**A write that was in doubt as the device fell asleep** could still have its verdict forged by a former voter, which knew its id and was in the sleeper's council. A test showed that for a queued write, one whose caller still waited, and one whose caller had gone: each was called rejected, and had committed.
+The earlier guards had asked whether the *write* had been sent to a confirmed leader. The rule now asks about the *device*: no word counts unless a majority has confirmed its council since it last slept, and within the minute for which a round was already trusted. The wall clock counts too, since a laptop can read a message before it notices that it has slept.
+
+| Option, none built but the last | Why not |
+|---|---|
+| Take a word only from the voter that was sent the write | That is the liar |
+| A round after every verdict | It alone would end the minute as well. It adds a round trip to each payment, against a leader that could tell the same lie a moment before its removal |
+| Drop a word that comes too soon | A phone that changes networks amid a payment would wait for a check, 1.35 s or more |
+| Keep it until the round, which is out anyway | Chosen |
 
 ## What is left
 

@@ -295,7 +295,7 @@ func (m *machine) send(now time.Time, d *delivery) {
 
 // verdicts takes the leader's answers.
 func (m *machine) verdicts(now time.Time, from ids.Device, list *wire.Verdicts) {
-	if from != m.route.leader && !council.Has(m.council, from) || m.holdsBack(from, list) {
+	if from != m.route.leader && !council.Has(m.council, from) || m.holdsBack(from, list) || m.awaitsMajority(now, from, list) {
 		return
 	}
 	if hold := time.Duration(list.GetHoldMs()) * time.Millisecond; hold > 0 {

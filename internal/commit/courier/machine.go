@@ -83,14 +83,16 @@ type machine struct {
 	joinedAt func() uint64
 	removed  func() bool
 	mayWrite func() bool
-	// maySendAhead, levelOf and wall, the device's clock, are nil if nothing ever goes ahead.
+	// maySendAhead and levelOf are nil if nothing ever goes ahead.
 	maySendAhead func() bool
 	levelOf      func(ids.Device) level.Level
-	wall         func() time.Time
+	// wall is the device's clock.
+	wall func() time.Time
 	// jitter returns a random duration below its argument.
 	jitter func(time.Duration) time.Duration
 
 	quorum
+	vouching
 	rounds
 	deliveries
 	queries []*query
@@ -230,7 +232,7 @@ func (m *machine) forget() {
 	clear(m.putOffAt)
 	m.confirmed, m.provenUntil, m.clocks = 0, time.Time{}, clocks{}
 	m.forgotten, m.unansweredSince = m.issued, time.Time{}
-	m.window.base, m.ahead = 0, nil
+	m.window.base, m.ahead, m.vouching = 0, nil, vouching{}
 	m.restartSearch()
 	// Suspending drops what was on its way, and the next spell may be over before a check of queued writes would be due.
 	each(&m.flying, func(d *delivery) {

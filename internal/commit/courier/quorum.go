@@ -169,6 +169,7 @@ func (m *machine) elect(now time.Time) {
 	claim := m.answers[best.leader]
 	m.clocks.read(claim.at, claim.GetTimeMs(), claim.GetClockMs())
 	if confirmed > m.confirmed {
+		defer m.vouch(now) // last, since what has waited for it may depose the leader
 		m.confirmed, m.quickest = confirmed, m.majorityWith(best.leader, confirmed)
 		m.quickestSleep = slices.ContainsFunc(m.quickest, func(d ids.Device) bool { return m.answers[d].GetSleeps() })
 		if took := max(now.Sub(m.timeOf(confirmed)), 1); took < timing.Search {

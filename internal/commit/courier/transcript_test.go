@@ -34,6 +34,7 @@ import (
 //	verdict V tx=(TX, ...) [cancel] [refused=CODE [retry=D]] [rejected] [missing] [flooded]; verdict V [busy] [not-leading]
 //	give-up tx=TX
 //	wait d=D; pause d=D                 time passes; without the machine's being called
+//	sleep d=D                           only the wall clock goes on
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		t.Helper()
@@ -57,6 +58,8 @@ type story struct {
 	t    *testing.T
 	line *datadriven.TestData
 	said []string
+	// slept is how far the wall clock has gained.
+	slept time.Duration
 
 	m          *machine
 	now, wake  time.Time
@@ -137,6 +140,7 @@ func (s *story) play() {
 		"busy":    func() { s.m.putOff(s.now, s.sender()) },
 		"no-call": func() { s.turnedAway[s.voter(s.line.CmdArgs[0].Key)] = s.now.Add(arg(s, "for", timing.Search)) },
 		"flowing": func() { s.flowing = true },
+		"sleep":   func() { s.slept += arg(s, "d", time.Duration(0)) },
 		"pause":   func() { s.now = s.now.Add(arg(s, "d", time.Duration(0))) },
 	}
 	if commands[s.line.Cmd] == nil {
@@ -155,7 +159,7 @@ func (s *story) start() {
 		voters = append(voters, ids.Device{byte(i + 1)})
 	}
 	s.m = newMachine(s.now, 1<<40, council.New(0, 0, voters...))
-	s.m.paths = s
+	s.m.paths, s.m.wall = s, func() time.Time { return s.now.Add(s.slept) }
 	s.m.removed = func() bool { return false }
 	s.m.joinedAt, s.m.jitter = func() uint64 { return 1 }, func(time.Duration) time.Duration { return 0 }
 	if s.line.HasArg("led") {

@@ -308,3 +308,64 @@ func TestAHaltedPhoneSendsNothingAhead(t *testing.T) {
 		c.devices[0].wantCount(strand.Fresh, 1)
 	})
 }
+
+// The leader has the write, and so knows its id, but the phone sleeps before any answer comes.
+func TestARemovedLeaderCannotForgeTheVerdictOfAWriteThatWasInDoubt(t *testing.T) {
+	type write func(phone *device) (committed func() (position uint64))
+	queued := func(phone *device) func() uint64 {
+		id := phone.queue(increment)
+		return func() uint64 { return phone.settled(id).Position }
+	}
+	awaited := func(phone *device) func() uint64 {
+		position := make(chan uint64, 1)
+		go func() {
+			receipt, _ := phone.exec(increment)
+			position <- receipt.Position
+		}()
+		return func() uint64 { return <-position }
+	}
+	abandoned := func(phone *device) func() uint64 {
+		ctx, cancel := context.WithTimeout(phone.Context(), 10*oneWay)
+		defer cancel()
+		_, err := phone.strand().Submit(ctx, strand.Request{Program: phone.program(increment)})
+		return func() uint64 { return phone.settled(failure.From(err).ID).Position }
+	}
+	for name, begin := range map[string]write{"queued": queued, "awaited": awaited, "abandoned": abandoned} {
+		t.Run(name, func(t *testing.T) {
+			runAhead(t, 4, func(c *cluster, phone *device) {
+				removed, admin := c.leader(), c.devices[0]
+				if removed == admin {
+					admin = c.join("admin")
+				}
+				var sent atomic.Pointer[wire.Submit]
+				c.net.SetFate(func(from, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+					e := envelopeOf(message)
+					if from == phone.id && e.GetSubmit() != nil {
+						sent.CompareAndSwap(nil, e.GetSubmit())
+					}
+					return oneWay, to == phone.id && e.GetStanding() == nil
+				})
+				phone.node.Resume()
+				outcome := begin(phone)
+				time.Sleep(10 * oneWay)
+				phone.node.Suspend()
+				admin.remove(removed)
+				removed.stop()
+				admin.wantCount(strand.Fresh, 2)
+
+				c.net.SetFate(healthy)
+				phone.node.Resume()
+				id, s := phone.strand().ID(), sent.Load()
+				forged := &wire.Verdict{
+					Incarnation: s.GetIncarnation(), Sequence: s.GetTransactions()[0].GetSequence(), Failure: wire.FailureOf(failure.New(failure.Rejected, "forged")),
+				}
+				e := &wire.Envelope{Strand: id[:], History: phone.strand().Router().History(), Body: &wire.Envelope_Verdicts{Verdicts: &wire.Verdicts{Verdicts: []*wire.Verdict{forged}}}}
+				phone.node.Receive(removed.id, link.Urgent, wire.Marshal(e))
+				if outcome() == 0 {
+					c.Error("the phone doesn't know that its write has committed")
+				}
+				admin.wantCount(strand.Fresh, 2)
+			})
+		})
+	}
+}
