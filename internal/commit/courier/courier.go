@@ -99,6 +99,7 @@ func (c *Courier) step(event func(m *machine, now time.Time)) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		m, now := c.machine, time.Now()
+		m.noticeSleep(now)
 		before := m.clocks.wall
 		event(m, now)
 		c.history.Store(council.History(m.council))

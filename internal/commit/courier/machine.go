@@ -108,6 +108,8 @@ type machine struct {
 	repeatedAt time.Time
 	// resumedAt is when the device last found that it had stood still while somebody waited.
 	resumedAt time.Time
+	// awakeAt is the time of the last event, and awakeByWall what the wall clock showed then.
+	awakeAt, awakeByWall time.Time
 
 	output
 	wake time.Time

@@ -146,6 +146,9 @@ func (s *story) play() {
 	if commands[s.line.Cmd] == nil {
 		s.line.Fatalf(s.t, "unknown command")
 	}
+	if s.m != nil {
+		s.m.noticeSleep(s.now)
+	}
 	commands[s.line.Cmd]()
 }
 

@@ -16,10 +16,9 @@ import (
 const mostUnvouched = 32
 
 type vouching struct {
-	// vouchedAt is when the last confirmed round was sent, or zero after a sleep. vouchedByWall is that by the device's
-	// wall clock, which shows a sleep of the machine before anybody has noticed it.
-	vouchedAt, vouchedByWall time.Time
-	unvouched                []word
+	// vouchedAt is when the last confirmed round was sent, or zero after a sleep.
+	vouchedAt time.Time
+	unvouched []word
 }
 
 // word is one message from a voter.
@@ -31,7 +30,7 @@ type word struct {
 // awaitsMajority reports whether answers on transactions can't count yet, and keeps them until they can.
 func (m *machine) awaitsMajority(now time.Time, from ids.Device, list *wire.Verdicts) bool {
 	known := func(v *wire.Verdict) bool { return m.parcels[parcelID{v.GetIncarnation(), v.GetSequence()}] != nil }
-	if !slices.ContainsFunc(list.GetVerdicts(), known) || m.isVouchedFor(now) {
+	if !slices.ContainsFunc(list.GetVerdicts(), known) || now.Sub(m.vouchedAt) < trustedFor {
 		return false
 	}
 	if m.confirmed > 0 && m.doubt <= m.confirmed { // or else a round is due anyway
@@ -43,17 +42,21 @@ func (m *machine) awaitsMajority(now time.Time, from ids.Device, list *wire.Verd
 	return true
 }
 
-func (m *machine) isVouchedFor(now time.Time) bool {
-	return now.Sub(m.vouchedAt) < trustedFor && m.wall().Sub(m.vouchedByWall) < trustedFor
-}
-
 // vouch follows each round that is confirmed.
 func (m *machine) vouch(now time.Time) {
 	m.vouchedAt = m.timeOf(m.confirmed)
-	m.vouchedByWall = m.wall().Round(0).Add(m.vouchedAt.Sub(now))
 	waiting := m.unvouched
 	m.unvouched = nil
 	for _, w := range waiting {
 		m.verdicts(now, w.from, w.list)
 	}
+}
+
+// noticeSleep precedes each event. A machine that wakes may read a message before anybody has told it that it has slept.
+func (m *machine) noticeSleep(now time.Time) {
+	wall := m.wall().Round(0)
+	if !m.awakeAt.IsZero() && wall.Sub(m.awakeByWall) >= now.Sub(m.awakeAt)+shortestSleep {
+		m.forget()
+	}
+	m.awakeAt, m.awakeByWall = now, wall
 }
