@@ -49,6 +49,7 @@ func (d *device) savesItsIncrementToFollow(recovered *device) {
 	}
 }
 
+// This strand has no relay at which the voter could have listed the member.
 func TestAMemberThatARecoveryHasNeverHeardOfSavesItsCommits(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
 		admin := c.join("admin")

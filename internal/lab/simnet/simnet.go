@@ -14,7 +14,9 @@ import (
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/rendezvous"
 	"github.com/strandline/strandline/internal/network/wire"
 )
 
@@ -279,8 +281,8 @@ func (p *port) TakeBack(ids.Strand)   {}
 func (p *port) Publish(secret [32]byte, _ []string, record []byte) {
 	p.net.mu.Lock()
 	defer p.net.mu.Unlock()
-	if p.net.ports[p.self] != p {
-		return // it has been unplugged
+	if p.net.ports[p.self] != p || record == nil && rendezvous.Gated(secret) == secret {
+		return // it has been unplugged, or the record is never withdrawn
 	}
 	if p.net.records[secret] == nil {
 		p.net.records[secret] = map[ids.Device][]byte{}
@@ -322,6 +324,18 @@ func (p *port) Lookup(ctx context.Context, secret [32]byte, _ []string, found fu
 		found(publisher, records[publisher])
 	}
 	return nil
+}
+
+func (p *port) Read(ctx context.Context, secret [32]byte, _ string, publisher ids.Device, key ed25519.PrivateKey) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
+	defer cancel()
+	if err := p.net.awaitRelay(ctx); err != nil {
+		return nil, err
+	}
+	p.net.mu.Lock()
+	defer p.net.mu.Unlock()
+	signer := ids.DeviceOf(key)
+	return rendezvous.Secret(secret).Pass(p.net.records[secret][publisher], signer[:]), nil
 }
 
 func (p *port) suspend(suspended bool) {

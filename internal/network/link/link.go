@@ -4,6 +4,7 @@ package link
 
 import (
 	"context"
+	"crypto/ed25519"
 	"hash/maphash"
 	"sync/atomic"
 	"time"
@@ -230,6 +231,9 @@ type Network interface {
 	// Lookup calls found with each record filed under secret, and its verified publisher, as relays answer.
 	// It returns once a relay has given records, all have answered, or ctx ends.
 	Lookup(ctx context.Context, secret [32]byte, relays []string, found func(publisher ids.Device, record []byte)) error
+	// Read returns the content of a publisher's gated record at one relay, or nil if that has none for the key.
+	// It fails if the relay is silent for [timing.Answer].
+	Read(ctx context.Context, secret [32]byte, relay string, publisher ids.Device, key ed25519.PrivateKey) ([]byte, error)
 
 	// Path reports how a peer is reached now.
 	Path(peer ids.Device) Path

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	opPut = iota
 	opGet
 	opSwap
+	opPutGated
+	opRead
 
 	// A put lists filings, as an answer does: a tag, a size and the sealed record. Its reply counts those refused.
 	// One that a [Version] follows replaces no other record than that, and the reply then ends with the one in its way.
@@ -48,11 +51,13 @@ type Ask func(ctx context.Context, request []byte) (reply []byte, err error)
 // Put files records at a relay, and returns how many it had no room for.
 func Put(ctx context.Context, ask Ask, batch []Filing) (refused int, err error) {
 	var requests [][]byte
+	last := map[byte]int{} // the request of each kind that is being filled
 	for _, f := range batch {
-		if len(requests) == 0 || len(requests[len(requests)-1])+filingHeader+len(f.Sealed) > MaxRequest {
-			requests = append(requests, []byte{opPut})
+		op := f.op()
+		if i, begun := last[op]; !begun || len(requests[i])+filingHeader+len(f.Sealed) > MaxRequest {
+			last[op], requests = len(requests), append(requests, []byte{op})
 		}
-		requests[len(requests)-1] = f.append(requests[len(requests)-1])
+		requests[last[op]] = f.append(requests[last[op]])
 	}
 	var refusals atomic.Int32
 	var group errgroup.Group
@@ -68,6 +73,14 @@ func Put(ctx context.Context, ask Ask, batch []Filing) (refused int, err error) 
 	}
 	err = group.Wait()
 	return int(refusals.Load()), err
+}
+
+// op returns the kind of request that files it.
+func (f Filing) op() byte {
+	if isGated(f.Tag[:]) {
+		return opPutGated
+	}
+	return opPut
 }
 
 func (f Filing) append(b []byte) []byte {
@@ -139,7 +152,7 @@ func getAnswer(ctx context.Context, ask Ask, tags []Tag) ([]byte, error) {
 
 // IsPut reports whether a request would change what a relay holds.
 func IsPut(request []byte) bool {
-	return len(request) > 0 && (request[0] == opPut || request[0] == opSwap)
+	return len(request) > 0 && (request[0] == opPut || request[0] == opSwap || request[0] == opPutGated)
 }
 
 // IsReceipt reports whether a reply says that a guarded record has been taken, or what a register holds. A commit may
@@ -155,18 +168,21 @@ func Retract(receipt []byte) { receipt[len(receipt)-1] = 1 }
 // Serve appends the reply to a device's request.
 func (b *Board) Serve(reply []byte, from ids.Device, at fairshare.Source, request cryptobyte.String, now time.Time) []byte {
 	var op uint8
-	if request.ReadUint8(&op) && op == opGet {
+	switch request.ReadUint8(&op); op {
+	case opGet:
 		return b.serveGet(reply, request, now)
-	} else if op == opSwap {
+	case opSwap:
 		return b.serveSwap(reply, from, at, request, now)
+	case opRead:
+		return b.serveRead(reply, from, request, now)
 	}
 	var refused byte
-	for f := (Filing{}); op == opPut && f.read(&request); {
+	for f := (Filing{}); f.read(&request) && f.op() == op; {
 		var over *Version
 		if len(request) == len(Version{}) {
 			over = (*Version)(request)
 		}
-		filed, inTheWay := b.fileOver(over, from, at, Filing{f.Tag, bytes.Clone(f.Sealed)}, now)
+		filed, inTheWay := b.fileOver(over, from, at, Filing{f.Tag.boundTo(from), bytes.Clone(f.Sealed)}, now)
 		if !filed {
 			refused++
 		}
@@ -184,7 +200,7 @@ func (b *Board) serveGet(reply []byte, request cryptobyte.String, now time.Time)
 	for tag := (Tag{}); len(tags) < searchTags && request.CopyBytes(tag[:]); {
 		tags = append(tags, tag)
 	}
-	found, version := b.find(tags, now)
+	found, version := b.find(slices.DeleteFunc(tags, func(t Tag) bool { return isGated(t[:]) }), now)
 	reply = binary.BigEndian.AppendUint64(reply, version)
 	sizeAt := len(reply)
 	reply = append(reply, 0, 0, 0, 0)

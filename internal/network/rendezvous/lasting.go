@@ -45,17 +45,21 @@ func Kept(secret Secret) Secret {
 }
 
 func isKept(name []byte) bool { return bytes.HasPrefix(name, []byte(keptPrefix)) }
-func lasts(name []byte) bool  { return isKept(name) || bytes.HasPrefix(name, []byte(lastingPrefix)) }
+func lasts(name []byte) bool {
+	return isForOthers(name) || bytes.HasPrefix(name, []byte(lastingPrefix))
+}
+func isForOthers(name []byte) bool { return isKept(name) || isGated(name) }
 
 func (s Secret) lasts() bool { return lasts(s[:]) }
 func (t Tag) lasts() bool    { return lasts(t[:]) }
 
 // lasting is a board's account of its lasting records. The board's lock guards it.
 type lasting struct {
-	// tags holds each publisher's of each kind, oldest first.
-	tags map[owner][]Tag
-	// marks are counted by number, and the larger records by bytes.
-	marks, larger *stock
+	// tags holds each publisher's of each kind, oldest first. Gated records have no order, and no limit but their room.
+	tags    map[owner][]Tag
+	gatedAt map[place]struct{}
+	// marks are counted by number, and the others by bytes.
+	marks, larger, gated *stock
 	// unsaved are those that have been filed or removed since the last call of Changes.
 	unsaved map[place]struct{}
 	// began is the first filing of this run. Saved dates count from it, so that they agree however the clock steps.
@@ -90,7 +94,11 @@ type owner struct {
 func (p place) owner() owner { return owner{p.publisher, isKept(p.tag[:])} }
 
 func (l *lasting) add(p place, e entry) {
-	l.tags[p.owner()], l.unsaved[p] = append(l.tags[p.owner()], p.tag), struct{}{}
+	if l.unsaved[p] = struct{}{}; isGated(p.tag[:]) {
+		l.gatedAt[p] = struct{}{}
+	} else {
+		l.tags[p.owner()] = append(l.tags[p.owner()], p.tag)
+	}
 	l.count(p.tag, e, 1)
 }
 
@@ -99,6 +107,7 @@ func (l *lasting) drop(p place, e entry) {
 	if len(l.tags[p.owner()]) == 0 {
 		delete(l.tags, p.owner())
 	}
+	delete(l.gatedAt, p)
 	l.unsaved[p] = struct{}{}
 	l.count(p.tag, e, -1)
 }
@@ -111,7 +120,10 @@ func (l *lasting) count(tag Tag, e entry, sign int) {
 
 // stockFor returns the room that a record takes from, and how much.
 func (l *lasting) stockFor(tag Tag, e entry) (_ *stock, amount int) {
-	if len(e.sealed) <= markSealed && !isKept(tag[:]) {
+	switch {
+	case isGated(tag[:]):
+		return l.gated, e.cost()
+	case len(e.sealed) <= markSealed && !isKept(tag[:]):
 		return l.marks, 1
 	}
 	return l.larger, e.cost()
@@ -124,7 +136,7 @@ func (b *Board) makeRoomToLast(tag Tag, e *entry) bool {
 		return false
 	}
 	switch own := b.lasting.tags[place{e.publisher, tag}.owner()]; {
-	case slices.Contains(own, tag):
+	case isGated(tag[:]) || slices.Contains(own, tag):
 	case isKept(tag[:]) && len(own) == keptPerPublisher:
 		return false
 	case !isKept(tag[:]) && len(own) == lastingPerPublisher:
@@ -163,6 +175,9 @@ func (b *Board) AllLasting() (log []byte) {
 		for _, tag := range tags {
 			log = b.appendSaved(log, place{o.publisher, tag})
 		}
+	}
+	for p := range b.lasting.gatedAt {
+		log = b.appendSaved(log, p)
 	}
 	clear(b.lasting.unsaved)
 	return log

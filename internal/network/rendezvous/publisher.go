@@ -55,6 +55,7 @@ func NewPublisher[R comparable](key ed25519.PrivateKey, keyOf func(R) ids.Device
 
 // Set replaces the record under secret, and keeps both slices. Nil content withdraws it.
 // So does leaving a relay out, but for a lasting record: a disk that goes back in time looks for it there.
+// A gated one is never withdrawn, and is only renewed no more.
 func (p *Publisher[R]) Set(secret Secret, relays []R, content []byte, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -64,7 +65,7 @@ func (p *Publisher[R]) Set(secret Secret, relays []R, content []byte, now time.T
 		}
 		delete(p.notes, secret)
 		p.touch(secret, old.relays, -1, now)
-		if content != nil && secret.lasts() {
+		if content != nil && secret.lasts() || isGated(secret[:]) {
 			for _, r := range old.relays {
 				delete(p.shelves[r].due, secret)
 			}
@@ -117,7 +118,7 @@ func (p *Publisher[R]) renew(relay R, s *shelf, now time.Time) {
 	for secret, n := range p.notes {
 		switch {
 		case !slices.Contains(n.relays, relay):
-		case !secret.lasts() || isKept(secret[:]):
+		case !secret.lasts() || isForOthers(secret[:]):
 			s.owe(secret)
 		case !slices.Contains(s.unsure, secret):
 			s.unsure = append(s.unsure, secret)
@@ -193,7 +194,7 @@ func (p *Publisher[R]) Flush(relay R, now time.Time, file func([]Filing) error) 
 			p.mu.Lock()
 			defer p.mu.Unlock()
 			for _, secret := range taken {
-				if n := p.notes[secret]; n == nil || !secret.lasts() || slices.Contains(n.relays, relay) {
+				if n := p.notes[secret]; n == nil && !isGated(secret[:]) || !secret.lasts() || n != nil && slices.Contains(n.relays, relay) {
 					p.touch(secret, []R{relay}, 0, now)
 				}
 			}
@@ -234,5 +235,9 @@ func (p *Publisher[R]) seal(secret Secret, tag Tag, n *note[R]) Filing {
 		n.signed = secret.sign(p.key, n.at, n.content)
 		n.content = n.signed[signedHeader:]
 	}
-	return secret.seal(tag, n.signed)
+	f := secret.seal(tag, n.signed)
+	if isGated(tag[:]) {
+		f.Sealed = slices.Concat(gateOf(n.content), f.Sealed)
+	}
+	return f
 }

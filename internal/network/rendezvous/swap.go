@@ -50,7 +50,7 @@ func (b *Board) serveSwap(reply []byte, from ids.Device, at fairshare.Source, re
 	var tag Tag
 	var old, next, held uint64
 	var failed byte = 1
-	if request.CopyBytes(tag[:]) && request.ReadUint64(&old) && request.ReadUint64(&next) && request.Empty() && tag.lasts() {
+	if request.CopyBytes(tag[:]) && request.ReadUint64(&old) && request.ReadUint64(&next) && request.Empty() && tag.lasts() && !isGated(tag[:]) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		saved := cryptobyte.String(b.entryAt(place{from, tag}).sealed)

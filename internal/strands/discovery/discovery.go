@@ -66,6 +66,8 @@ type View struct {
 	Roster *roster.Roster
 	// Councils are all that the strand has had, if the device has a copy.
 	Councils []*wire.Council
+	// Verified is false while the disk may be a backup.
+	Verified bool
 }
 
 // Presence is one strand's standing in the network. It is safe for concurrent use.
@@ -97,6 +99,7 @@ type Presence struct {
 	circle, hinted link.Circle
 	published      map[[32]byte]bool
 	tips           []byte
+	copies         map[[32]byte][]byte
 }
 
 // New returns a Presence. Its first call must be Update.
@@ -112,7 +115,7 @@ func CircleOf(m *wire.Membership, self ids.Device) link.Circle {
 func (p *Presence) Update(v View) (removed []ids.Device) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	republish := v.Roster != p.view.Roster || v.Membership.GetRemoved() != p.view.Membership.GetRemoved() || len(v.Councils) != len(p.view.Councils)
+	republish := v.Roster != p.view.Roster || v.Verified != p.view.Verified || v.Membership.GetRemoved() != p.view.Membership.GetRemoved() || len(v.Councils) != len(p.view.Councils)
 	if v.Roster != p.view.Roster {
 		p.foundPeers = nil // the roster has caught up, or they will be found again
 	}

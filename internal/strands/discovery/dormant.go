@@ -23,7 +23,7 @@ func (p *Presence) Fold() Dormant {
 	// From here on, what the network has been told follows from the view alone.
 	p.lost, p.cutOff, p.awaitsCalls, p.foundPeers, p.foundRelays = false, false, false, nil, nil
 	p.announce(false)
-	return Dormant{p.detour, View{Membership: p.view.Membership, Voters: p.view.Voters, Roster: p.view.Roster}, p.devices, slices.Collect(maps.Keys(p.published))}
+	return Dormant{p.detour, View{Membership: p.view.Membership, Voters: p.view.Voters, Roster: p.view.Roster, Verified: p.view.Verified}, p.devices, slices.Collect(maps.Keys(p.published))}
 }
 
 // Resume is [New] for a strand that may have been folded. The network is told only of what changes.

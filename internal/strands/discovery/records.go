@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/network/rendezvous"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // The small record of last resort is at every relay of the strand, so any one of them leads to the voters. The others
@@ -33,7 +34,7 @@ func (p *Presence) secretsToPublish() map[[32]byte]bool {
 		}
 		lastRemoval := max(r.LastRemoval(), p.view.Voters.GetOrigin()) // a recovery removes those whose admission it lacks
 		for _, invitation := range r.Invitations {
-			if invitation.Expires.After(p.Now()) {
+			if invitation.Expires.After(p.Now()) && invitation.Kind != roster.Recovery { // a recovery shows relays that key
 				namesRelays[invitation.Secret] = invitation.MadeAfter(lastRemoval)
 			}
 		}
@@ -46,6 +47,10 @@ func (p *Presence) relaysFor(secret [32]byte) []string {
 	if secret == LastResort(p.Strand) {
 		return p.allRelays()
 	}
+	return p.keepersOf(secret)
+}
+
+func (p *Presence) keepersOf(secret [32]byte) []string {
 	return slices.Concat(relayaddr.First(p.circle.Relays, secret, keepers), p.hinted.Relays)
 }
 
@@ -55,6 +60,11 @@ func (p *Presence) publish(secrets map[[32]byte]bool, moved bool) {
 	tips, line := p.lineRecords(secrets)
 	for secret := range line {
 		secrets[secret] = false
+	}
+	if len(secrets) == 0 {
+		p.copies = nil
+	} else {
+		p.publishCopies(secrets, moved)
 	}
 	for secret := range p.published {
 		if _, wanted := secrets[secret]; !wanted {
@@ -68,7 +78,7 @@ func (p *Presence) publish(secrets map[[32]byte]bool, moved bool) {
 			if !p.published[secret] || moved || !bytes.Equal(tips, p.tips) {
 				p.Network.Publish(secret, p.allRelays(), line[secret])
 			}
-		case p.published[secret] && !moved:
+		case p.published[secret] && !moved, p.copies[secret] != nil:
 		case !namesRelays:
 			p.Network.Publish(secret, p.relaysFor(secret), wire.Marshal(new(wire.Whereabouts)))
 		default:

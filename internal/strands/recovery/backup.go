@@ -97,10 +97,11 @@ func (s Survivor) turnToBackup(ctx context.Context) error {
 	return nil
 }
 
-// seek has the network look for the backup's devices, of which this one may know none, until [Survivor.Recover] returns.
+// seek has the network look for the newcomers and the backup's devices, of which this one may know none, until [Survivor.Recover] returns.
 func (s Survivor) seek() {
-	r := s.state().Roster
-	s.Network.SetCircle(s.errand, link.Circle{Relays: slices.Concat(r.Relays, s.Membership().GetRelays()), Peers: s.holders(s.voters()), Stores: s.voters()})
+	if newcomers := s.newcomers(); s.Backup != nil || len(newcomers) > 0 {
+		s.Network.SetCircle(s.errand, link.Circle{Relays: s.relays(), Peers: s.holders(s.voters()), Stores: s.voters(), Unproven: newcomers})
+	}
 }
 
 // prefersBackup compares the file with the replica. parts says that it is to be adopted, though the replica holds commits that it lacks.

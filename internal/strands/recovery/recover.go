@@ -71,8 +71,9 @@ type Survivor struct {
 	Enter func(m arbiter.Move, before *replica.State) error
 
 	began time.Time
-	// errand names the circle in which the backup's devices are sought.
+	// errand names the circle in which the backup's devices and the newcomers are sought.
 	errand ids.Strand
+	lists  *lists
 	// first are the voters that the device believed in when it began.
 	first *wire.Council
 	// givenUp are the lost devices that answer, but have failed to give what they hold.
@@ -102,9 +103,10 @@ func (s Survivor) warrant() *wire.Signature {
 // Recover continues the strand from the most advanced replica within reach, with this device as its only voter.
 // Commits that no such replica holds are lost.
 func (s Survivor) Recover(ctx context.Context) (Result, error) {
+	s.errand, s.lists = ids.NewStrand(), newLists()
+	defer s.Network.DropCircle(s.errand)
 	if s.first = s.Voters.Voters(); s.Backup != nil {
-		s.errand, s.Backup.reports = ids.NewStrand(), map[ids.Device]report{s.Self: {Removals: s.Backup.Known.Removals()}}
-		defer s.Network.DropCircle(s.errand)
+		s.Backup.reports = map[ids.Device]report{s.Self: {Removals: s.Backup.Known.Removals()}}
 		if err := s.turnToBackup(ctx); err != nil {
 			return Result{}, err
 		}

@@ -100,16 +100,17 @@ func (s Survivor) holders(voters []ids.Device) []ids.Device {
 	for _, d := range s.state().Roster.Active(func(d roster.Device) bool { return d.ID != s.Self && !slices.Contains(voters, d.ID) }) {
 		list = append(list, d.ID)
 	}
-	return append(list, slices.DeleteFunc(s.latecomers(), func(d ids.Device) bool { return slices.Contains(voters, d) })...)
+	strangers := slices.Compact(slices.SortedFunc(slices.Values(append(s.latecomers(), s.newcomers()...)), ids.Device.Compare))
+	return append(list, slices.DeleteFunc(strangers, func(d ids.Device) bool { return slices.Contains(voters, d) })...)
 }
 
 // survey lists the holders that have something to offer, the furthest first, and of equals the voters. A voter may hold
 // commits that nobody else does, so the survey fails if one stays silent, unless its relays or the admin say that it is gone.
 func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, error) {
-	if s.Backup != nil {
+	if s.readLists(ctx, voters); s.Backup != nil {
 		s.Backup.hear(s.askRemovals(ctx)) // which bear on whom to ask, and on whose copy is trusted
-		s.seek()
 	}
+	s.seek()
 	devices := s.holders(voters)
 	answers := make([]progress, len(devices))
 	var asking, lingering task.Group

@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/network/rendezvous"
 	"github.com/strandline/strandline/internal/trust/invite/invitepb"
 )
 
@@ -72,9 +73,7 @@ func IDOf(key ed25519.PublicKey) string {
 }
 
 // SecretOf is [Link.Secret] for the link with that public key.
-func SecretOf(key ed25519.PublicKey) [32]byte {
-	return sha256.Sum256(append([]byte("strandline invitation rendezvous\x00"), key...))
-}
+func SecretOf(key ed25519.PublicKey) [32]byte { return rendezvous.SecretOf(key) }
 
 // String is the link as it is handed over. It leaves out any relay whose address is malformed.
 func (l Link) String() string {

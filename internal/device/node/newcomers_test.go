@@ -1,0 +1,200 @@
+package node_test
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/strands/discovery"
+	"github.com/strandline/strandline/internal/strands/strand"
+)
+
+// lastCommitBy has a device join and commit, and then loses the only voter. The count is then 2.
+func (w *world) lastCommitBy(newcomer, voter *device) *device {
+	w.admit(voter, newcomer, "write").mustExec(increment)
+	newcomer.wantCount(strand.Fresh, 2)
+	time.Sleep(time.Minute) // so that it has nothing left to do
+	w.kill(voter)
+	return newcomer
+}
+
+func (d *device) recoverTrustingNobody(lost ...ids.Device) error {
+	_, err := d.strand().RecoverWith(d.Context(), strand.RecoverOptions{Lost: lost, Forfeit: lost, Trusts: func(ids.Device) bool { return false }})
+	return err
+}
+
+// recoversFrom demands that a recovery stops for a word on the newcomer's copy, and then keeps its commit.
+func (d *device) recoversFrom(newcomer *device) {
+	d.Helper()
+	if err := d.recoverTrustingNobody(); !errors.Is(err, failure.Invalid) || !strings.Contains(err.Error(), "--trust "+newcomer.id.String()) {
+		d.Fatal("the recovery gave", err)
+	}
+	d.mustRecover()
+	d.wantCount(strand.Fresh, 2)
+}
+
+func TestARecoveryFindsAnIdleNewcomer(t *testing.T) {
+	for name, whileAsleep := range map[string]func(w *world, voter *device) (newcomer *device){
+		"at once": func(w *world, voter *device) *device { return w.lastCommitBy(w.newNode(), voter) },
+		"after its relay's restart": func(w *world, voter *device) *device {
+			newcomer := w.lastCommitBy(w.newNode(), voter)
+			w.relays[0].kill()
+			w.relays[0].revive()
+			time.Sleep(2 * time.Minute)
+			return newcomer
+		},
+		"after a removal": func(w *world, voter *device) *device {
+			voter.remove(w.admit(voter, w.newNode(), "write"))
+			return w.lastCommitBy(w.newNode(), voter)
+		},
+		"after two changes of voters": func(w *world, voter *device) *device {
+			return w.lastCommitBy(w.newNode(), w.handOver(w.handOver(voter)))
+		},
+		"among sleepers": func(w *world, voter *device) *device {
+			for range 15 { // which fill a page
+				w.kill(w.admit(voter, w.newNode(), "write"))
+			}
+			return w.lastCommitBy(w.newNode(), voter)
+		},
+		"after the voter has run from an old disk": func(w *world, voter *device) *device {
+			old := voter.snapshot()
+			newcomer := w.lastCommitBy(w.newNode(), voter)
+			voter.fs = old
+			voter.copyFolder()
+			w.restartWith(voter)
+			time.Sleep(time.Minute)
+			w.kill(voter)
+			return newcomer
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWorld(t, 1, func(w *world) {
+				voter := w.foundWith(1)[0]
+				admin := w.admit(voter, w.newNode(), "admin")
+				w.kill(admin)
+				newcomer := whileAsleep(w, voter)
+				w.restartWith(admin)
+				admin.recoversFrom(newcomer)
+			})
+		})
+	}
+}
+
+func TestARecoveryFindsADeviceThatHasReturnedSinceItsRemoval(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		voter := w.foundWith(1)[0]
+		admin, member := w.admit(voter, w.newNode(), "admin"), w.admit(voter, w.newNode(), "write")
+		voter.remove(member)
+		admin.wantCount(strand.Fresh, 1)
+		w.kill(admin)
+		member.awaitRemoval()
+		member.name = "again"
+		w.lastCommitBy(member, voter)
+		w.restartWith(admin)
+		admin.recoversFrom(member)
+	})
+}
+
+func TestARecoveryGoesOnWithoutANewcomerThatIsGivenUp(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		voter := w.foundWith(1)[0]
+		admin := w.admit(voter, w.newNode(), "admin")
+		w.kill(admin)
+		newcomer := w.lastCommitBy(w.newNode(), voter)
+		w.restartWith(admin)
+		if admin.recoverTrustingNobody() == nil {
+			w.Fatal("the recovery did not stop")
+		}
+		w.must(admin.recoverTrustingNobody(newcomer.id))
+		admin.wantCount(strand.Fresh, 1)
+	})
+}
+
+func TestASleepingNewcomerIsNamedAndSavesItsCommits(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		voter := w.foundWith(1)[0]
+		admin := w.admit(voter, w.newNode(), "admin")
+		w.kill(admin)
+		newcomer := w.lastCommitBy(w.newNode(), voter)
+		w.kill(newcomer)
+		w.restartWith(admin)
+		recovery, err := admin.strand().Recover(w.Context())
+		if w.must(err); !slices.Contains(recovery.Missed, newcomer.id.Short()) {
+			w.Fatal("the recovery names only", recovery.Missed)
+		}
+		w.restartWith(newcomer)
+		newcomer.wantCount(strand.Stale, 2)
+		w.admit(admin, newcomer, "write")
+		w.eventually("a report", func() bool { return newcomer.warnsOf("lists each row") })
+	})
+}
+
+func TestARecoveryKeyFindsAnIdleNewcomerThoughARemovalWasMissed(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		voter := w.foundWith(1)[0]
+		key, member := voter.recoveryKey(), w.admit(voter, w.newNode(), "write")
+		w.kill(member)
+		voter.remove(w.admit(voter, w.newNode(), "write"))
+		w.lastCommitBy(w.newNode(), voter)
+		w.restartWith(member)
+		_, err := member.recoverWith(key)
+		w.must(err)
+		member.wantCount(strand.Fresh, 2)
+	})
+}
+
+func TestAnOnlyVoterThatRecoversFromItsOldDiskFindsAnIdleNewcomer(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		voter := w.foundWith(1)[0]
+		w.kill(w.admit(voter, w.newNode(), "write"))
+		old := voter.snapshot()
+		newcomer := w.lastCommitBy(w.newNode(), voter)
+		voter.fs = old
+		voter.copyFolder()
+		w.restartWith(voter)
+		voter.recoversFrom(newcomer)
+	})
+}
+
+// deviceKey restarts the device, to see its key.
+func (w *world) deviceKey(d *device) (key ed25519.PrivateKey) {
+	d.stop()
+	connect := w.connecting(d)
+	d.adapt = func(c *node.Config) {
+		connect(c)
+		inner := c.Connect
+		c.Connect = func(k ed25519.PrivateKey, h link.Handler) (link.Network, error) { key = k; return inner(k, h) }
+	}
+	d.start()
+	return key
+}
+
+func TestOnlyThoseWhoMayRecoverCanReadWhoHasCopies(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		voter := w.foundWith(1)[0]
+		admin, member := w.admit(voter, w.newNode(), "admin"), w.admit(voter, w.newNode(), "write")
+		id := voter.strand().ID()
+		listed := func(by *device) int {
+			key := w.deviceKey(by)
+			time.Sleep(time.Second)
+			copies, err := discovery.ReadCopies(w.Context(), by.node.Network(), id, addressesOf(w.relays[0])[0], voter.id, key)
+			w.must(err)
+			return len(copies)
+		}
+		if byAdmin, byMember := listed(admin), listed(member); byAdmin != 2 || byMember != 0 {
+			w.Errorf("the admin reads %d, and the member %d", byAdmin, byMember)
+		}
+		voter.remove(admin)
+		w.admit(voter, w.newNode(), "write")
+		if n := listed(admin); n != 0 {
+			w.Errorf("a removed admin reads %d", n)
+		}
+	})
+}

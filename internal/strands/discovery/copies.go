@@ -1,0 +1,121 @@
+package discovery
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/rendezvous"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// An admin who recovers a strand may never have heard of the device that holds its last commits, and an idle one calls
+// nobody. So each storage device leaves a list of the devices with copies at the relays, for whoever may recover.
+// The records are gated, since a removed member knows every secret that an old roster has, and may learn of nobody new.
+
+const (
+	// copiesPerPage fill a record. The oldest come first, so a join changes only the last page.
+	copiesPerPage = rendezvous.MaxGated / (len(ids.Device{}) + binary.MaxVarintLen64)
+	// A gate names only so many keys, so each group of them has its own pages. These bound what a reader asks for.
+	maxGroups, maxPages = 16, 1 << 13
+)
+
+// Copy is a device that a storage device has listed as having one.
+type Copy struct {
+	Device ids.Device
+	// Since is the position of its admission.
+	Since   uint64
+	Storage bool
+}
+
+func (c Copy) append(page []byte) []byte {
+	number := c.Since << 1
+	if c.Storage {
+		number++
+	}
+	return binary.AppendUvarint(append(page, c.Device[:]...), number)
+}
+
+func decodeCopies(page []byte) (copies []Copy) {
+	for len(page) > len(ids.Device{}) {
+		number, size := binary.Uvarint(page[len(ids.Device{}):])
+		if size <= 0 {
+			break
+		}
+		copies, page = append(copies, Copy{ids.Device(page), number >> 1, number&1 != 0}), page[len(ids.Device{})+size:]
+	}
+	return copies
+}
+
+func pageSecret(strand ids.Strand, group, page int) rendezvous.Secret {
+	b := append(slices.Concat([]byte("strandline copies\x00"), strand[:]), byte(group))
+	return rendezvous.Gated(sha256.Sum256(binary.BigEndian.AppendUint16(b, uint16(page))))
+}
+
+// ReadCopies returns the list that a storage device has left at a relay, as far as it could be read.
+// The key is an admin's device's own, or a recovery key.
+func ReadCopies(ctx context.Context, n link.Network, strand ids.Strand, relay string, storage ids.Device, key ed25519.PrivateKey) (copies []Copy, _ error) {
+	for group := 0; group < maxGroups && copies == nil; group++ {
+		for page := 0; page < maxPages && len(copies) == page*copiesPerPage; page++ {
+			content, err := n.Read(ctx, pageSecret(strand, group, page), relay, storage, key)
+			if copies = append(copies, decodeCopies(content)...); err != nil {
+				return copies, err
+			}
+		}
+	}
+	return copies, nil
+}
+
+// copyRecords returns this device's list. A disk that may be a backup has none, since that would replace a later one.
+func (p *Presence) copyRecords() map[[32]byte][]byte {
+	r := p.view.Roster
+	if r == nil || !p.circle.Storage || !p.view.Verified {
+		return nil
+	}
+	var readers []rendezvous.Secret
+	for _, key := range r.RecoveryKeys() {
+		readers = append(readers, key.Secret)
+	}
+	var copies []Copy
+	for _, d := range r.Active(func(roster.Device) bool { return true }) {
+		holds := r.Members.Get(d.Member).Caps
+		if holds.Has(caps.Admin) {
+			readers = append(readers, rendezvous.SecretOf(d.ID[:]))
+		}
+		if !d.NoCopy && !holds.Confined() && d.ID != p.Self {
+			copies = append(copies, Copy{d.ID, d.Since, d.Storage})
+		}
+	}
+	slices.SortFunc(copies, func(a, b Copy) int { return cmp.Or(cmp.Compare(a.Since, b.Since), a.Device.Compare(b.Device)) })
+	records, groups := map[[32]byte][]byte{}, slices.Collect(slices.Chunk(readers, rendezvous.MaxReaders))
+	for page, listed := range slices.Collect(slices.Chunk(copies[:min(len(copies), maxPages*copiesPerPage)], copiesPerPage)) {
+		var content []byte
+		for _, c := range listed {
+			content = c.append(content)
+		}
+		for group, named := range groups[:min(len(groups), maxGroups)] {
+			secret := pageSecret(p.Strand, group, page)
+			records[secret] = secret.Gate(named, content)
+		}
+	}
+	return records
+}
+
+// publishCopies files the pages that have changed, and adds all their secrets to those in use.
+// Every list of a strand is at the same relays, so a reader can go through one at each.
+func (p *Presence) publishCopies(secrets map[[32]byte]bool, moved bool) {
+	records, relays := p.copyRecords(), p.keepersOf(LastResort(p.Strand))
+	for secret, record := range records {
+		if secrets[secret] = false; moved || !bytes.Equal(record, p.copies[secret]) {
+			p.Network.Publish(secret, relays, record)
+		}
+	}
+	p.copies = records
+}
