@@ -1,6 +1,6 @@
 # What a recovery or a restore can't know
 
-The first two limits here are now part of the fault model, and the thief's [has a remedy](closing.md). In each, the device that must decide sees the same as in a harmless case.
+The first limit here is now part of the fault model, the second [has been ended](#what-was-built), and the thief's [has a remedy](closing.md). In each, the device that must decide sees the same as in a harmless case.
 
 ## A running voter that its relays call gone
 
@@ -51,7 +51,7 @@ That answers the objections above, since no member can forge one and an idle new
 
 ### A prototype of that, and why it isn't in the product
 
-It keeps the newcomer's commits when an admin's own device recovers a strand that members store. It is not whole, so the known issue stays. It is commit 3295ca32, which the next takes back: about 190 lines, and 130 of tests.
+It keeps the newcomer's commits when an admin's own device recovers a strand that members store. It was not whole. It is commit 3295ca32, which the next takes back: about 190 lines, and 130 of tests.
 
 **Filing** (`discovery/admissions.go`). Each storage device files one record for each admin's device, itself included, up to 16. It lists the keys of the newest 25 devices with copies that joined after that one, which fills a record. Any of those knows all that came before it. An empty list isn't filed.
 The record's own signature is the voter's word, so no message changes. It is filed when the roster changes, and the join doesn't wait for it.
@@ -106,6 +106,35 @@ A later model looked for one. These were weighed on paper, and none was built.
 So whatever the voter leaves at a relay for that device, the removed member can read. Either it learns the newcomer's id, or the newcomer must come forward, which an idle one does only at its next check. That leaves a choice between telling former members of later devices, waiting half an hour, and a relay that hands out a record only for a key's signature.
 
 The first rule is the cheapest gain, and would keep the commit of the known issue's own test. It would leave the issue open, and needs the prototype's bound on a thief's lists.
+
+### What was built
+
+The third of those prices: **a relay that hands out a record only for a key's signature.** Each storage device lists every device with a copy in [gated records](../docs/formats/rendezvous.md#gated-records), whose gates name the admins' devices and the recovery keys by the hash that the roster has already.
+The relay can't read a list, and a former member can't get one. If they work together they learn devices' ids, which the relay sees anyway.
+
+| What the prototype left | Now |
+|---|---|
+| Recovery keys, and a missed removal | The gate needs only the key's hash, so old keys serve too. The secret follows from the strand's id, so it is the same in every era |
+| Hosts | No limit for each device. A list stays on the relay's disk for 400 days |
+| Room | 64 MB of its own. A page of 15 devices takes about 0.9 kB, so that holds about a million listings, by arithmetic |
+| The newest 25 may all be asleep | Every copy is listed, oldest first, so a join changes one page |
+| One record and one key exchange for each admin | One for all |
+| Crowding | The relay binds the tag to the publisher |
+| A device that was removed and came back | The list has the position of each admission |
+
+Three fresh ideas were weighed first, on paper.
+
+| Idea | Why not |
+|---|---|
+| The inviter or the link knows | The inviter is just a member, and is surveyed already. A link that was made while the admin slept is as unknown as its holder |
+| The newcomer files a signed admission at its own relay, to which it is connected anyway | Every phone would file at every start. A shared tag shows the relay who shares a strand, and holds only 32. And the verdict must carry a signature |
+| The relay knocks at every device that has named the strand, and a newcomer comes forward if its own roster knows the caller | It stores nothing, and has no limit. But it too shows the relay who shares a strand, lets a former member wake every phone, needs the signed admission, and names no sleeper |
+
+**A thief's lists got no bound of their own.** A storage device that the admin doesn't know to be removed can offer an altered replica, which is adopted with no question. Listing strangers, each of whom needs `--trust`, gives it less than that.
+
+**What it rests on.** The join doesn't wait for the list. The newcomer must still copy the strand and hear of a commit before it can hold anything, which takes longer than a filing, but only while one of the list's three relays is up. It is filed when they return. So a newcomer is missed if those three were all down, full or not upgraded from its admission until the voters' end, or have all lost their disks since. Then nothing in reach knows of it, as with a device that is asleep.
+
+The old test of this fault runs with no relay at all, so it went on passing with the fix. The new ones use real relays. A recovery key's invitation used to be published for the second in which it expires, and no longer is, since a relay that has seen the key could read that record.
 
 ## A thief who keeps the old majority running
 

@@ -327,3 +327,23 @@ func TestAKeyThatThisDeviceHasUsedDoesNotStopALaterBackup(t *testing.T) {
 		c.shows(must(fresh.Strand("club")), payments, "[[1]]")
 	})
 }
+
+func TestABackupOnANewDeviceFindsAMemberThatJoinedSince(t *testing.T) {
+	inClubWith(t, false, func(c *club) {
+		key := must(c.server.NewRecoveryKey(c.Context())).Key
+		c.backUp()
+		c.succeeds(c.laptop.Close())
+		c.succeeds(c.phone.Close())
+		must(c.server.Remove(c.Context(), c.admit(c.server, c.open(nil), "write", strandline.JoinOptions{}).Member()))
+		newcomer := c.open(nil)
+		joined := c.admit(c.server, newcomer, "write", strandline.JoinOptions{})
+		must(joined.Exec(c.Context(), pay))
+		c.shows(joined, payments, "[[1]]")
+		c.lose()
+		fresh, o := c.open(nil), withKey(key, "founder")
+		c.fails(errOf(c.recoverOn(fresh, o)), strandline.ErrInvalid, "--trust "+newcomer.Device())
+		o.Trust = []string{newcomer.Device()}
+		must(c.recoverOn(fresh, o))
+		c.shows(must(fresh.Strand("club")), payments, "[[1]]")
+	})
+}
