@@ -128,12 +128,42 @@ Marks alone would refuse a phone with no copy whose outline is old, so the first
 In strands that have a forgetting, that costs 10 bytes for each such answer, and up to 26 for each keyed queued write. A leap before each forgetting would have covered devices of earlier levels too, but rests on the voter's clock, which a rollback may take back with the disk.
 
 **What marks can't cover** is a write that has none: one from below level 4, or one that is judged against the upgrade's backdated horizon. Its position is trusted unless its date is before the horizon, which is now checked for every such write, and not only where its own commit hid the position.
-So if a rollback passes unnoticed and keys are then forgotten, an old device with no true date can still pay twice. It sends the same bytes as one that has heard of the forgetting, so the only cure is to refuse all its keyed writes for good. That was not built, so it stays a known issue.
+So if a rollback passes unnoticed and keys are then forgotten, an old device with no true date can still pay twice. It sends the same bytes as one that has heard of the forgetting, so the only cure is to refuse all its keyed writes for good. That [was built later](#old-devices-follow-no-forgetting), for the forgettings that this level makes.
 
 My first form of the last fix freed keys by the latest time at which the last key could have been stored. That frees one which was still live then. A horizon's time must be the earliest that its commit can have had.
 
 Results were at first erased only as keys were stored, so a strand that got no new ones kept them for good. A timer would wake idle strands, and I had thought that a look at each commit would slow payments with no key. But the look is one comparison of times, and the sweep that follows a forgetting already erased as it went.
 So any write now begins a sweep if the last is a quarter of a life old. Spent keys pile up, and with a life of an hour 20 million would be read four times an hour. Each step therefore puts the next sweep off by 10 s, which bounds the reading to 13 KB a second. A strand with no writes at all erases nothing, and nobody can join it without one.
+
+## Old devices follow no forgetting
+
+An old device's position proved that it had heard of a forgetting only if no rollback had given that position out twice. Now it proves nothing: such a write follows no forgetting that level 4 has made since its device joined.
+
+By itself that would have `forget-keys always` lock out every old phone one life later. So the standing order holds its horizon while any old device is in use. It still frees keys for other writes, and only their room waits. `once` is the admin's way to have the room now.
+
+| Option | Why not |
+|---|---|
+| A leap before each forgetting | It would leave old phones as they were. But a lost history can have leapt further, by a fast clock, so the leader would need every gap since the horizon, and a random offset that later leaps must clear. Every strand's positions would jump every four days |
+| Take two emptied backlogs, the second sent after the first's verdict, as proof | It needs no position and no clock. But a restored folder brings older writes back, so the proof holds only for one run, and phones restart at nearly every payment |
+| Keep the keys of those members only that have an old device | It would give the others' room back sooner. The first releases' rows don't name their member, and a device that never writes can't be told from an old one |
+| Refuse `forget-keys` while any old device is known | A lost phone would bar it for good, so it needs a flag in four interfaces |
+| Refuse, and hold the standing order | Chosen |
+
+Only the last was built. An old phone that only queues is now never refused for a standing order while it, or any other old one, pays once a month. Before, a light one was refused until it read, once the horizon had passed what it had heard. **But one with a copy is worse off** after `once`, or after all old devices have been silent for 30 days: it was refused for one backlog, and now is until it is upgraded.
+
+### What an earlier level has dropped
+
+The same fault remains against the horizon that the rise inherits. Here is the argument that no leader can end it and still serve old phones. It has had no second reader.
+
+Take a strand that level 3 has run for some months, and a phone of level 2, or a paused one of level 3. The phone's next message has a write under the key K, and the position P, which is past the horizon.
+
+- In one run, K committed long ago. The phone heard of P, queued a repeat, and went away. The strand was rolled back unnoticed, gave P out again much later, and dropped K.
+- In the other, K is new. The phone heard of the present P yesterday, and queued its first attempt.
+
+The message is the same in both: it has no mark, and no date or a false one. So are the pages, since a dropped key leaves nothing, and the rollback took every trace of the first P. The phone has stored nothing more about the write, so neither asking it nor upgrading it tells them apart. Both were lost before this release ran.
+So a leader that never pays twice in the first run refuses in the second, and that is the ordinary payment of any old phone in any strand of that age. Devices could then no longer be upgraded in any order while commits go on.
+
+The two known issues about `spent` at the rise are the same choice, made the other way where the false case needs no rollback. We found no evidence that would narrow them further. A member that joined within two lives of the rise can have had no key dropped, but only clocks show that.
 
 ## Costs
 

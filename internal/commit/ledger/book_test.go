@@ -237,7 +237,7 @@ func TestARepeatPaysOnceThoughTheUpgradeCutsItsOldBacklogInTwo(t *testing.T) {
 	queue := Queue{LatestCommit: 8, NextMadeAfter: Present, Joined: 2, Position: 9}
 	decide := func(tx *wire.Transaction) Decision {
 		var madeAfter uint64
-		madeAfter, queue.NextMadeAfter = queue.Place(tx, true, d.Forgettings.Horizon())
+		madeAfter, queue.NextMadeAfter = queue.Place(tx, true, d.Forgettings)
 		return Decide(d.facts("ada", tx, madeAfter))
 	}
 	if v := decide(repeat).Verdict; v.GetFailure().Why() != wire.Reason_REASON_KEY_FORGOTTEN {
@@ -249,7 +249,7 @@ func TestARepeatPaysOnceThoughTheUpgradeCutsItsOldBacklogInTwo(t *testing.T) {
 }
 
 func TestAnOldPhonesFirstWriteIsPlacedByWhatCannotBeItsOwnCommit(t *testing.T) {
-	horizon := roster.Forgetting{Position: 15, SpentBy: 1_800_000_000}
+	horizon := roster.Forgetting{Position: 15, SpentBy: 1_800_000_000, Inherited: true}
 	for name, c := range map[string]struct {
 		joined, known, want uint64
 		dated               int64
@@ -260,27 +260,46 @@ func TestAnOldPhonesFirstWriteIsPlacedByWhatCannotBeItsOwnCommit(t *testing.T) {
 		"a rollback gave that out again": {joined: 2, known: 19, dated: horizon.SpentBy - 1},
 	} {
 		tx := &wire.Transaction{Key: "k", UnknownFrom: c.known + 1, QueuedMs: c.dated * 1000}
-		if got, _ := (Queue{LatestCommit: 18, NextMadeAfter: Present, Joined: c.joined, Position: 20}).Place(tx, true, horizon); got != c.want {
+		if got, _ := (Queue{LatestCommit: 18, NextMadeAfter: Present, Joined: c.joined, Position: 20}).Place(tx, true, roster.Forgettings{horizon}); got != c.want {
 			t.Errorf("%s: it is placed after %d, want %d", name, got, c.want)
 		}
 	}
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. The phone heard of position 19 before the rollback.
+// The phone heard of position 19 before the rollback.
 func TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesAForgetting(t *testing.T) {
-	queue, horizon := Queue{LatestCommit: 8, NextMadeAfter: 7, Position: 20}, roster.Forgetting{Position: 15, SpentBy: 1_800_000_000}
-	if madeAfter, _ := queue.Place(&wire.Transaction{Key: "rent", UnknownFrom: 20}, true, horizon); madeAfter < horizon.Position {
+	inherited, forgetting := roster.Forgetting{Position: 5, Inherited: true}, roster.Forgetting{Position: 15, SpentBy: 1_800_000_000}
+	for _, c := range []struct {
+		forgettings  roster.Forgettings
+		joined, want uint64
+	}{
+		{roster.Forgettings{forgetting}, 2, 14},
+		{roster.Forgettings{{}, forgetting}, 2, 14},
+		{roster.Forgettings{inherited, forgetting}, 2, 14},
+		{roster.Forgettings{forgetting}, 16, 19},
+	} {
+		queue := Queue{LatestCommit: 8, NextMadeAfter: 7, Joined: c.joined, Position: 20}
+		if madeAfter, _ := queue.Place(&wire.Transaction{Key: "rent", UnknownFrom: 20}, true, c.forgettings); madeAfter != c.want {
+			t.Errorf("%+v: it is placed after %d", c, madeAfter)
+		}
+	}
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there.
+func TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesWhatAnEarlierLevelDropped(t *testing.T) {
+	queue, horizon := Queue{LatestCommit: 8, NextMadeAfter: 7, Position: 20}, roster.Forgetting{Position: 15, SpentBy: 1_800_000_000, Inherited: true}
+	if madeAfter, _ := queue.Place(&wire.Transaction{Key: "rent", UnknownFrom: 20}, true, roster.Forgettings{horizon}); madeAfter < horizon.Position {
 		t.Error(faultIsGone)
 	}
 }
 
 // This test is expected to fail: it passes only for as long as the fault is there. Such a phone learns no position from a refusal.
 func TestAnOldPhoneThatOnlyQueuesIsNotRefusedForEver(t *testing.T) {
-	queue, horizon := Queue{LatestCommit: 8, NextMadeAfter: Present, Position: 20}, roster.Forgetting{Position: 15, SpentBy: 1_800_000_000}
+	queue, horizon := Queue{LatestCommit: 8, NextMadeAfter: Present, Position: 20}, roster.Forgetting{Position: 15, SpentBy: 1_800_000_000, Inherited: true}
 	for sequence := range uint64(5) {
 		var madeAfter uint64
 		tx := &wire.Transaction{Sequence: sequence + 1, Key: fmt.Sprint(sequence), UnknownFrom: 9, OwnRun: true, QueuedMs: (horizon.SpentBy + 3600) * 1000}
-		if madeAfter, queue.NextMadeAfter = queue.Place(tx, true, horizon); madeAfter >= horizon.Position {
+		if madeAfter, queue.NextMadeAfter = queue.Place(tx, true, roster.Forgettings{horizon}); madeAfter >= horizon.Position {
 			t.Error(faultIsGone)
 		}
 	}

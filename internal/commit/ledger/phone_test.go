@@ -1,8 +1,10 @@
 package ledger_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -10,7 +12,9 @@ import (
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // phone sends what docs/formats/protocol.md says that an outbox of its level does.
@@ -191,4 +195,66 @@ func (w *world) outgoing(p *phone, e *entry) *wire.Transaction {
 		tx.QueuedMs, tx.WaitedMs = w.now().Add(time.Hour).UnixMilli(), 1
 	}
 	return tx
+}
+
+// oldPhone returns a world with a short key life, and a phone of level 3 whose dates prove nothing.
+func oldPhone(t *testing.T) (w *world, p *phone, pays func(key string) *wire.Verdict) {
+	t.Helper()
+	pool := engine.NewPool(t.TempDir())
+	t.Cleanup(func() { pool.Close() })
+	w = newWorld(t, pool, 0, map[string]int{})
+	w.life, p = time.Hour, w.phones[0]
+	w.administer(&wire.Transaction{Op: roster.SetKeyLifetime(w.life)})
+	p.level, p.clock, p.entries = level.Strict, pausedMachine, nil
+	w.hear(p)
+	return w, p, func(key string) *wire.Verdict {
+		w.step++
+		w.queue(p, &attempt{name: key, keyed: true, amount: 1, step: w.step, time: w.now(), freedBy: w.freedBy})
+		for p.entries[len(p.entries)-1].isWaiting {
+			w.send(p)
+		}
+		return p.entries[len(p.entries)-1].verdict
+	}
+}
+
+func TestAnOldPhoneIsRefusedAfterAForgettingWhateverPositionItGives(t *testing.T) {
+	w, p, pays := oldPhone(t)
+	pays("rent")
+	w.clock.Add(3 * 3600)
+	w.noteFreeing()
+	w.administer(&wire.Transaction{Op: roster.ForgetKeys()})
+	w.awaitSweep()
+	p.heard = w.position() // as it may have from commits that a rollback has lost
+	if v := pays("rent"); v.GetFailure().Why() != wire.Reason_REASON_KEY_FORGOTTEN {
+		t.Errorf("the repeat got %v", v)
+	}
+}
+
+func TestAStandingOrderDropsNoKeysWhileAnOldPhoneIsInUse(t *testing.T) {
+	w, _, pays := oldPhone(t)
+	w.administer(&wire.Transaction{Op: roster.KeepForgettingKeys(true)})
+	othersPay := func(days int) roster.Forgettings {
+		for range days {
+			w.clock.Add(24 * 3600)
+			w.noteFreeing()
+			w.step++
+			w.write(w.phones[1], &attempt{name: fmt.Sprint("daily ", w.step), keyed: true, amount: 1, step: w.step, time: w.now(), freedBy: w.freedBy})
+		}
+		return w.Replica.State().Roster.Forgettings
+	}
+	w.phones[1].level = level.Strict // whose direct writes the model never loses
+	for month := range 3 {
+		if v := pays(fmt.Sprint("rent ", month)); v.GetFailure() != nil {
+			t.Fatalf("month %d: %v", month, v)
+		}
+		if f := othersPay(29); len(f) > 3 {
+			t.Fatalf("the forgettings pile up: %v", f)
+		}
+	}
+	if v := pays("rent 0"); v.GetFailure().Why() != wire.Reason_REASON_KEY_COMMITTED {
+		t.Errorf("a repeat got %v", v)
+	}
+	if f := othersPay(4); f.Horizon().SpentBy < w.now().Add(-48*time.Hour).Unix() {
+		t.Errorf("once the phone is silent, the forgettings are %v", f)
+	}
 }

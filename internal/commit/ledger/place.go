@@ -56,7 +56,20 @@ type Queue struct {
 }
 
 // Place is [Line.Place] for that device's next write. isLast says that it had no other when it sent this one, and next is the new NextMadeAfter.
-func (q Queue) Place(tx *wire.Transaction, isLast bool, horizon roster.Forgetting) (madeAfter, next uint64) {
+//
+// A rollback may have given a forgetting a position that the device had heard of before, and it sends no mark. So it follows
+// none that this level has made since its admission.
+func (q Queue) Place(tx *wire.Transaction, isLast bool, forgettings roster.Forgettings) (madeAfter, next uint64) {
+	madeAfter, next = q.byPosition(tx, isLast, forgettings.Horizon())
+	for _, f := range forgettings {
+		if madeAfter != Present && !f.Inherited && f.Position > q.Joined {
+			madeAfter = min(madeAfter, f.Position-1)
+		}
+	}
+	return madeAfter, next
+}
+
+func (q Queue) byPosition(tx *wire.Transaction, isLast bool, horizon roster.Forgetting) (madeAfter, next uint64) {
 	if tx.GetUnknownFrom() == 0 { // a cancellation gives no position
 		return q.NextMadeAfter, q.NextMadeAfter
 	}

@@ -39,10 +39,10 @@ func Inherited(s programs.System, r *roster.Roster, now time.Time, next uint64) 
 		return nil, err
 	}
 	// The further back the horizon lies, the more devices have been in touch since, and are spared a refusal.
-	horizon := roster.Forgetting{Position: next, SpentBy: lastDrop.Unix()}
+	horizon := roster.Forgetting{Position: next, SpentBy: lastDrop.Unix(), Inherited: true}
 	if last := keys.lastCommit(); keys.isWhole && last.Position != 0 && (keys.lastOther.IsZero() || isDefault && keys.lastOther.Before(last.Expiry)) {
 		// No key has been stored since. One that was live then must not be freed, so this is the earliest that it can have been.
-		horizon = roster.Forgetting{Position: last.Position, SpentBy: last.Expiry.Add(-longestLife).Unix(), Backdated: true}
+		horizon = roster.Forgetting{Position: last.Position, SpentBy: last.Expiry.Add(-longestLife).Unix(), Backdated: true, Inherited: true}
 	}
 	if !isDefault {
 		return roster.Forgettings{horizon}, nil
@@ -58,7 +58,7 @@ func Inherited(s programs.System, r *roster.Roster, now time.Time, next uint64) 
 		if isOfLevel3 := e.Digest>>32 != 0; !isOfLevel3 || !e.Expiry.After(droppedBy.Add(longestLife)) {
 			break // if an earlier one seems later, a fast clock has dated it
 		}
-		horizon = roster.Forgetting{Position: e.Position, SpentBy: droppedBy.Unix(), Backdated: true}
+		horizon = roster.Forgetting{Position: e.Position, SpentBy: droppedBy.Unix(), Backdated: true, Inherited: true}
 	}
 	return roster.Forgettings{horizon}, err
 }

@@ -135,14 +135,19 @@ func (h *head) recordKey(j *job, member string, facts *ledger.Facts, v *wire.Ver
 	h.open.endsKeys = h.open.endsKeys || v.GetFailure() != nil && !strings.HasPrefix(j.tx.GetKey(), wire.AutomaticKey)
 	keepResults := len(v.GetResults()) <= maxKeptResults && keepsResults(j.tx) && (j.tried == nil || !j.tried.noKeptResults)
 	return h.writer.System(func(s programs.System) error {
-		if err := h.memory.book.Record(s, member, j.tx, facts, v, keepResults, h.terms()); err != nil || !j.committed || !h.roster.ForgetsKeys {
-			return err
+		err := h.memory.book.Record(s, member, j.tx, facts, v, keepResults, h.terms())
+		if isOld := j.nextMadeAfter != nil; err == nil && isOld && !facts.IsOnlyAttempt {
+			err = h.holdHorizon(s)
 		}
 		// The standing order acts at a commit, since a device can tell only by a position that it has heard of it.
-		if next, due := h.roster.Forgettings.Step(h.position, h.open.now, h.roster.KeyLifetime()); due {
-			return h.noteForgettings(s, next)
+		if err != nil || !j.committed || !h.roster.ForgetsKeys || !h.roster.Forgettings.IsStepDue(h.open.now, h.roster.KeyLifetime()) {
+			return err
 		}
-		return nil
+		until, err := h.horizonHeldUntil(s)
+		if err != nil {
+			return err
+		}
+		return h.noteForgettings(s, h.roster.Forgettings.Step(h.position, h.open.now, h.roster.KeyLifetime(), h.open.now.Before(until)))
 	})
 }
 

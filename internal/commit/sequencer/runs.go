@@ -59,7 +59,7 @@ func (h *head) placeInOldQueue(j *job) (uint64, error) {
 	all := j.submit.GetTransactions()
 	saysIfFollowed := h.LacksLeaps == nil || !h.LacksLeaps(j.from) // both came with one level
 	isLast := saysIfFollowed && !j.submit.GetFollowed() && len(all) > 0 && all[len(all)-1] == j.tx
-	madeAfter, next := queue.Place(j.tx, isLast, h.roster.Forgettings.Horizon())
+	madeAfter, next := queue.Place(j.tx, isLast, h.roster.Forgettings)
 	if next != ledger.Present {
 		j.nextMadeAfter = &next
 	}

@@ -51,6 +51,9 @@ forget those that are spent, which are past their "key-lifetime". A direct write
   once     forgets all that are spent now. Keyed writes that wait in any outbox are then refused as "spent",
            and so are those that a device queues before it has heard of this.
 
+Once keys have been dropped, a device of an earlier release can't queue under keys of its own until it is upgraded.
+So "always" drops none until no such device has done that for 30 days.
+
 With none of these, it shows whether the strand has the order.`,
 		Example: "  strandline forget-keys market always",
 		Args:    arguments(1, 2), ValidArgsFunction: a.completing(strandNames, words("always", "never", "once")),

@@ -36,7 +36,7 @@ func (s *Strand) CrowdedByKeys() []string {
 	taken := uint32(bytes / pages.Size)
 	advice := "Spent keys are kept until an admin runs `strandline forget-keys " + s.local.Membership().GetName() + " always`"
 	if head.Roster.ForgetsKeys {
-		advice = "An admin can shorten their life with `strandline key-lifetime`"
+		advice = "An admin can shorten their life with `strandline key-lifetime`. None is dropped while a device of an earlier release is in use, except by `forget-keys once`"
 	}
 	if taken < room/crowdingShare && (bytes < crowdingBytes || head.Roster.ForgetsKeys) {
 		return nil

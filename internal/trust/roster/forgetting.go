@@ -20,6 +20,8 @@ type Forgetting struct {
 	SpentBy int64
 	// Backdated says that it was made after its position had committed, so that a device may follow it and never have heard of it.
 	Backdated bool `json:",omitempty"`
+	// Inherited says that it stands for the keys that the levels below 4 dropped by themselves.
+	Inherited bool `json:",omitempty"`
 }
 
 // Mark tells it from any other, in any history, and from one that has its position after a rollback. The zero value's is 0.
@@ -72,31 +74,37 @@ func (f Forgettings) Once(position uint64, now time.Time) Forgettings {
 // stepsPerLife is how often a standing order frees keys.
 const stepsPerLife = 8
 
-// Step returns the list after a standing order has acted at a commit, or false if it isn't due.
-// The horizon stays a life behind, so that only a device which has been away for that long is refused anything.
-func (f Forgettings) Step(position uint64, now time.Time, life time.Duration) (_ Forgettings, due bool) {
-	if now.Add(-life/stepsPerLife).Unix() < f.Latest().SpentBy {
-		return f, false
-	}
+// IsStepDue reports whether a standing order should act.
+func (f Forgettings) IsStepDue(now time.Time, life time.Duration) bool {
+	return now.Add(-life/stepsPerLife).Unix() >= f.Latest().SpentBy
+}
+
+// Step returns the list after a standing order has acted at a commit. The horizon stays a life behind, so that only
+// a device which has been away for that long is refused anything. If it is held, it stays where it is.
+func (f Forgettings) Step(position uint64, now time.Time, life time.Duration, isHeld bool) Forgettings {
 	if len(f) == 0 {
 		f = Forgettings{{}}
 	}
+	horizon := f[0]
 	for len(f) > 1 && f[1].SpentBy <= now.Add(-life).Unix() {
 		f = f[1:]
 	}
-	return append(slices.Clone(f), Forgetting{Position: position, SpentBy: now.Unix()}), true
+	if !isHeld {
+		horizon = f[0]
+	}
+	return slices.Concat(Forgettings{horizon}, f[1:], Forgettings{{Position: position, SpentBy: now.Unix()}})
 }
 
 func decodeForgettings(stored []*rosterpb.Forgetting) (f Forgettings) {
 	for _, m := range stored {
-		f = append(f, Forgetting{m.GetPosition(), m.GetSpentBy(), m.GetBackdated()})
+		f = append(f, Forgetting{m.GetPosition(), m.GetSpentBy(), m.GetBackdated(), m.GetInherited()})
 	}
 	return f
 }
 
 func (f Forgettings) encode() (stored []*rosterpb.Forgetting) {
 	for _, forgetting := range f {
-		stored = append(stored, &rosterpb.Forgetting{Position: forgetting.Position, SpentBy: forgetting.SpentBy, Backdated: forgetting.Backdated})
+		stored = append(stored, &rosterpb.Forgetting{Position: forgetting.Position, SpentBy: forgetting.SpentBy, Backdated: forgetting.Backdated, Inherited: forgetting.Inherited})
 	}
 	return stored
 }
