@@ -4,10 +4,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could lose data or answer wrongly
 
-Recovery, history and pools:
-- An only voter's vouched rollback doesn't bar the restore of a file with no mark.
-- Seen twice: a removed admin who had recovered, and then made a direct write on that history, didn't show `removed` within a minute of the old voter's return. With only a queued write it does.
-
 Seen once each, with no script:
 - Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.
 - Two devices that had been full for 13 minutes had equal replicas 20 s after they got room, but their feeds were far behind. In one process, after 25 s of a full disk, a phone's feed and a voter's each took under 1.5 s for 8,000 commits.
@@ -16,6 +12,8 @@ Not tried: strands near 8 GiB; operators' commands on failing or hung disks; a s
 A lagging voter, crossed with a second membership, was the richest ground.
 
 Followed up, and no loss:
+- A removed admin who had recovered, and then made a direct write there, doesn't show `removed` when the old voter returns. By reading, that is [the rule](../docs/formats/protocol.md) at work: a founder goes back by itself only if its outbox holds every commit since. Otherwise it halts until its user chooses.
+- An only voter's vouched rollback doesn't bar the restore of a file with no mark. By reading, `vouch` refuses a disk that anything shows to be old, so this needs an operator's false word, which the guarantees list. A marked file from the lost stretch is still refused. Counting each `vouch` as a fork would refuse plain SQL files after every true one.
 - A lone old host that returns after a guest's recovery keeps that guest. That showed again. One of three voters is no majority, so it may neither follow the recovery nor commit: its write got `no_quorum`, and its status named the recovery. It holds the room until a forced eviction, which worked.
 - A host whose restored disk brings back a barred guest doesn't leave it by itself while one of its relays is dead. By reading, that is the rule at work, since that relay may alone know that the bar was lifted. Nothing is deleted, and `guests evict`, or dropping the relay from `--relay`, ends it. Nothing tells the operator so.
 - A voter once reached no relay when it restarted 6 s after its pool had followed a successor. Devices now save a relay's successor, and `TestAVoterThatRestartsAsItsPoolFollowsASuccessorFindsIt` could not repeat it at 0, 1 or 6 s.

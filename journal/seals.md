@@ -114,4 +114,6 @@ The guarantees also ended that risk when any relay had heard from the node. The 
 **What held.** Six writers paid through eight restarts and reboots of one voter, two of them into the last release and back, with a voter or a relay away in five. All 18,876 acknowledged payments were there once, on each voter.
 The tests fail with each of the simulator's four plants. Reading found no way to speak after a seal, to lose an acknowledged entry while following in doubt, or for a stranger to evict or swap a register.
 
-**Left as it is.** A relay reads its file only up to the first damaged record, so one bad byte takes its registers back as a rollback would. A run of the last release forgets unspent deposits, and so doesn't warn of them after `vouch`. A start that has spent its seal at only some relays loses it at the next reboot, and then needs the other voters.
+**A bad byte in a relay's file** ended its reading, and so took every register and mark back as a rollback would. It now reads on from the next whole record. The damaged one may have been any register's swap, so those before it are dropped, and their devices wait as for a lost deposit. A last record that is only cut short had no receipt, and drops none. A mark whose own latest record is the damaged one still goes back.
+
+**Left as it is.** A run of the last release forgets unspent deposits, and so doesn't warn of them after `vouch`. A start that has spent its seal at only some relays loses it at the next reboot, and then needs the other voters.

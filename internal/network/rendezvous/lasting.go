@@ -192,7 +192,7 @@ func (b *Board) appendSaved(log []byte, p place) []byte {
 	return binary.BigEndian.AppendUint32(log, crc32.ChecksumIEEE(log[start:]))
 }
 
-// Restore files the records of a saved log, up to the first that is torn or damaged. They are as old as they were at its
+// Restore files the records of a saved log that are whole. They are as old as they were at its
 // last filing: only the clock says how long ago that was, and it may be wrong by years. That gives them new dates, so
 // no more may be added to the same log.
 func (b *Board) Restore(log []byte, now time.Time) {
@@ -215,20 +215,49 @@ type savedRecord struct {
 	filed  time.Time
 }
 
-func readSaved(log cryptobyte.String) (saved []savedRecord) {
-	const checksumSize = 4
-	for {
-		var (
-			p        place
-			expires  uint64
-			sealed   cryptobyte.String
-			checksum uint32
-		)
-		start := log
-		if !log.CopyBytes(p.publisher[:]) || !log.CopyBytes(p.tag[:]) || !log.ReadUint64(&expires) || !log.ReadUint16LengthPrefixed(&sealed) ||
-			!log.ReadUint32(&checksum) || checksum != crc32.ChecksumIEEE(start[:len(start)-len(log)-checksumSize]) {
-			return saved
+// readSaved passes over damage. That may have been the swap of any register, so it drops those that were saved before.
+// A register that is lost makes its device wait, where one that has gone back could let a seal be spent twice.
+func readSaved(log []byte) (saved []savedRecord) {
+	for len(log) > 0 {
+		if r, rest, ok := readRecord(log); ok {
+			saved, log = append(saved, r), rest
+			continue
 		}
-		saved = append(saved, savedRecord{p, sealed, time.Unix(int64(expires), 0).Add(-LastingLifetime)})
+		damaged := log
+		for ok := false; len(log) > 0 && !ok; _, _, ok = readRecord(log) {
+			log = log[1:]
+		}
+		if len(log) > 0 || !isTorn(damaged) {
+			saved = slices.DeleteFunc(saved, func(r savedRecord) bool { return len(r.sealed) == registerSize })
+		}
 	}
+	return saved
+}
+
+// A saved record is a header that ends with the length of the sealed record, that record, and a checksum.
+const savedHeader, checksumSize = len(ids.Device{}) + len(Tag{}) + 8 + 2, 4
+
+// isTorn reports whether the end of a log may be a write that a power cut has left unfinished, and so had no receipt.
+func isTorn(end []byte) bool {
+	end = bytes.TrimRight(end, "\x00")
+	if len(end) < savedHeader {
+		return true
+	}
+	size := int(binary.BigEndian.Uint16(end[savedHeader-2:]))
+	whole := slices.Clone(end) // in case it is the length that is damaged
+	binary.BigEndian.PutUint16(whole[savedHeader-2:], uint16(len(end)-savedHeader-checksumSize))
+	_, _, wasWhole := readRecord(whole)
+	return len(end) < savedHeader+size+checksumSize && !wasWhole
+}
+
+func readRecord(log cryptobyte.String) (r savedRecord, rest []byte, ok bool) {
+	var expires uint64
+	var checksum uint32
+	start := log
+	if !log.CopyBytes(r.publisher[:]) || !log.CopyBytes(r.tag[:]) || !r.tag.lasts() || !log.ReadUint64(&expires) ||
+		!log.ReadUint16LengthPrefixed((*cryptobyte.String)(&r.sealed)) || !log.ReadUint32(&checksum) {
+		return r, nil, false
+	}
+	r.filed = time.Unix(int64(expires), 0).Add(-LastingLifetime)
+	return r, log, checksum == crc32.ChecksumIEEE(start[:len(start)-len(log)-checksumSize])
 }

@@ -22,7 +22,10 @@ import (
 // ErrNoRegisters is the answer of a relay of an earlier release.
 var ErrNoRegisters = errors.New("the relay is too old to keep a register")
 
-const swapReplySize = 1 + 8 + 1
+const (
+	registerSize  = 8
+	swapReplySize = 1 + registerSize + 1
+)
 
 // Swap sets a register to next if it holds old, and returns what it holds then.
 func Swap(ctx context.Context, ask Ask, secret Secret, relay ids.Device, old, next uint64) (held uint64, _ error) {

@@ -3,6 +3,7 @@ package rendezvous
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,7 +42,7 @@ func TestARegisterChangesOnlyFromTheNumberThatItHolds(t *testing.T) {
 func TestOnlyASavedSwapCounts(t *testing.T) {
 	var board Board
 	for want, answer := range map[error]func([]byte) []byte{
-		ErrNoRegisters: func([]byte) []byte { return board.Serve(nil, ids.Device{1}, 0, []byte{opSwap + 1}, time.Now()) },
+		ErrNoRegisters: func([]byte) []byte { return board.Serve(nil, ids.Device{1}, 0, []byte{0xff}, time.Now()) },
 		errMalformed:   func([]byte) []byte { return nil },
 		ErrNoRoom: func(request []byte) []byte {
 			reply := board.Serve(nil, ids.Device{1}, 0, request, time.Now())
@@ -52,6 +53,35 @@ func TestOnlyASavedSwapCounts(t *testing.T) {
 		ask := func(_ context.Context, request []byte) ([]byte, error) { return answer(request), nil }
 		if _, err := Swap(t.Context(), ask, Secret{}, ids.Device{9}, 0, 1); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
+
+func TestADamagedLogTakesNoRegisterBack(t *testing.T) {
+	owner, now := ids.Device{1}, time.Unix(1e9, 0)
+	register, mark := Lasting(Secret{31: 1}).tag(owner, now), Lasting(Secret{31: 2}).tag(owner, now)
+	var board Board
+	save := func(tag Tag, content string) []byte {
+		board.File(owner, 0, Filing{tag, []byte(content)}, now)
+		return board.Changes()
+	}
+	deposit, spending, later := save(register, "deposit!"), save(register, "is spent"), save(mark, "a later mark")
+	holds := func(tag Tag, log ...[]byte) string {
+		var restarted Board
+		restarted.Restore(slices.Concat(log...), now)
+		return string(restarted.entryAt(place{owner, tag}).sealed)
+	}
+	for i := range spending {
+		damaged := slices.Clone(spending)
+		damaged[i] ^= 1
+		if last, amid := holds(register, deposit, damaged), holds(register, deposit, damaged, later); last != "" || amid != "" {
+			t.Errorf("with byte %d damaged, the register holds %q, or before another record %q", i, last, amid)
+		}
+		if holds(mark, deposit, damaged, later) == "" {
+			t.Errorf("byte %d has cost a later record", i)
+		}
+		if holds(register, deposit, spending[:i]) == "" || holds(register, deposit, spending[:i], make([]byte, 100)) == "" {
+			t.Errorf("a write that was torn at byte %d has cost the register", i)
 		}
 	}
 }
