@@ -243,8 +243,8 @@ func TestAViewsComputedColumnComparesAsItDoesWithRead(t *testing.T) {
 		defer tx.Close()
 		return fmt.Sprint(sorted(s.run(tx, sql).Rows), s.run(tx, "SELECT count(*) FROM exact").Rows)
 	}
-	for _, column := range strings.Fields("n r x b a s next digits bare typed two") {
-		for _, other := range strings.Fields("t.n t.r t.x t.b t.a +t.b") {
+	for column := range strings.FieldsSeq("n r x b a s next digits bare typed two") {
+		for other := range strings.FieldsSeq("t.n t.r t.x t.b t.a +t.b") {
 			for i, sql := range []string{
 				"SELECT v.%[1]s, %[2]s FROM t JOIN v ON v.%[1]s = %[2]s",
 				"SELECT %[1]s FROM v WHERE %[1]s IN (SELECT %[2]s FROM t)",
