@@ -134,6 +134,8 @@ Three fresh ideas were weighed first, on paper.
 
 **What it rests on.** The join doesn't wait for the list. The newcomer must still copy the strand and hear of a commit before it can hold anything, which takes longer than a filing, but only while one of the list's three relays is up. It is filed when they return. So a newcomer is missed if those three were all down, full or not upgraded from its admission until the voters' end, or have all lost their disks since. Then nothing in reach knows of it, as with a device that is asleep.
 
+The prototype held back the list of a folder that had been restored. A disk that had gone back beneath its file system still replaced the true list with its own, before its mark accused it. A device now files only while it runs its seat.
+
 The old test of this fault runs with no relay at all, so it went on passing with the fix. The new ones use real relays. A recovery key's invitation used to be published for the second in which it expires, and no longer is, since a relay that has seen the key could read that record.
 
 ## A thief who keeps the old majority running

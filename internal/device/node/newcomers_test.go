@@ -25,6 +25,18 @@ func (w *world) lastCommitBy(newcomer, voter *device) *device {
 	return newcomer
 }
 
+// withOldDisk has the voter run once more after a newcomer's commit, from a disk that is older than its admission.
+func (w *world) withOldDisk(voter *device, prepare func()) (newcomer *device) {
+	old := voter.snapshot()
+	newcomer = w.lastCommitBy(w.newNode(), voter)
+	voter.fs = old
+	prepare()
+	w.restartWith(voter)
+	time.Sleep(time.Minute)
+	w.kill(voter)
+	return newcomer
+}
+
 func (d *device) recoverTrustingNobody(lost ...ids.Device) error {
 	_, err := d.strand().RecoverWith(d.Context(), strand.RecoverOptions{Lost: lost, Forfeit: lost, Trusts: func(ids.Device) bool { return false }})
 	return err
@@ -63,16 +75,8 @@ func TestARecoveryFindsAnIdleNewcomer(t *testing.T) {
 			}
 			return w.lastCommitBy(w.newNode(), voter)
 		},
-		"after the voter has run from an old disk": func(w *world, voter *device) *device {
-			old := voter.snapshot()
-			newcomer := w.lastCommitBy(w.newNode(), voter)
-			voter.fs = old
-			voter.copyFolder()
-			w.restartWith(voter)
-			time.Sleep(time.Minute)
-			w.kill(voter)
-			return newcomer
-		},
+		"after the voter has run from an old folder": func(w *world, voter *device) *device { return w.withOldDisk(voter, voter.copyFolder) },
+		"after the voter has run from an old disk":   func(w *world, voter *device) *device { return w.withOldDisk(voter, func() {}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWorld(t, 1, func(w *world) {

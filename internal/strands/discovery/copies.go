@@ -73,12 +73,9 @@ func ReadCopies(ctx context.Context, n link.Network, strand ids.Strand, relay st
 	return copies, nil
 }
 
-// copyRecords returns this device's list. A disk that may be a backup has none, since that would replace a later one.
+// copyRecords returns this device's list.
 func (p *Presence) copyRecords() map[[32]byte][]byte {
 	r := p.view.Roster
-	if r == nil || !p.circle.Storage || !p.view.Verified {
-		return nil
-	}
 	var readers []rendezvous.Secret
 	for _, key := range r.RecoveryKeys() {
 		readers = append(readers, key.Secret)
@@ -111,11 +108,22 @@ func (p *Presence) copyRecords() map[[32]byte][]byte {
 // publishCopies files the pages that have changed, and adds all their secrets to those in use.
 // Every list of a strand is at the same relays, so a reader can go through one at each.
 func (p *Presence) publishCopies(secrets map[[32]byte]bool, moved bool) {
+	if moved {
+		p.copies, p.areCopiesDue = nil, true
+	}
+	if !p.areCopiesDue || !p.view.Seated { // an old disk's list must not replace a later one
+		for secret := range p.published {
+			if rendezvous.Gated(secret) == secret {
+				secrets[secret] = false
+			}
+		}
+		return
+	}
 	records, relays := p.copyRecords(), p.keepersOf(LastResort(p.Strand))
 	for secret, record := range records {
-		if secrets[secret] = false; moved || !bytes.Equal(record, p.copies[secret]) {
+		if secrets[secret] = false; !bytes.Equal(record, p.copies[secret]) {
 			p.Network.Publish(secret, relays, record)
 		}
 	}
-	p.copies = records
+	p.copies, p.areCopiesDue = records, false
 }

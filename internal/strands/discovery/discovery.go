@@ -66,8 +66,8 @@ type View struct {
 	Roster *roster.Roster
 	// Councils are all that the strand has had, if the device has a copy.
 	Councils []*wire.Council
-	// Verified is false while the disk may be a backup.
-	Verified bool
+	// Seated says that the device runs its seat, and so that its disk has been proved current.
+	Seated bool
 }
 
 // Presence is one strand's standing in the network. It is safe for concurrent use.
@@ -100,6 +100,8 @@ type Presence struct {
 	published      map[[32]byte]bool
 	tips           []byte
 	copies         map[[32]byte][]byte
+	// areCopiesDue says that those may have changed. Most wakings of a strand needn't work them out.
+	areCopiesDue bool
 }
 
 // New returns a Presence. Its first call must be Update.
@@ -115,7 +117,8 @@ func CircleOf(m *wire.Membership, self ids.Device) link.Circle {
 func (p *Presence) Update(v View) (removed []ids.Device) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	republish := v.Roster != p.view.Roster || v.Verified != p.view.Verified || v.Membership.GetRemoved() != p.view.Membership.GetRemoved() || len(v.Councils) != len(p.view.Councils)
+	republish := v.Roster != p.view.Roster || p.areCopiesDue && v.Seated && !p.view.Seated || v.Membership.GetRemoved() != p.view.Membership.GetRemoved() || len(v.Councils) != len(p.view.Councils)
+	p.areCopiesDue = p.areCopiesDue || v.Roster != p.view.Roster
 	if v.Roster != p.view.Roster {
 		p.foundPeers = nil // the roster has caught up, or they will be found again
 	}

@@ -62,7 +62,7 @@ func (p *Presence) publish(secrets map[[32]byte]bool, moved bool) {
 		secrets[secret] = false
 	}
 	if len(secrets) == 0 {
-		p.copies = nil
+		p.copies, p.areCopiesDue = nil, true
 	} else {
 		p.publishCopies(secrets, moved)
 	}
@@ -78,7 +78,7 @@ func (p *Presence) publish(secrets map[[32]byte]bool, moved bool) {
 			if !p.published[secret] || moved || !bytes.Equal(tips, p.tips) {
 				p.Network.Publish(secret, p.allRelays(), line[secret])
 			}
-		case p.published[secret] && !moved, p.copies[secret] != nil:
+		case p.published[secret] && !moved, rendezvous.Gated(secret) == secret:
 		case !namesRelays:
 			p.Network.Publish(secret, p.relaysFor(secret), wire.Marshal(new(wire.Whereabouts)))
 		default:

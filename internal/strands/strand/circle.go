@@ -88,7 +88,7 @@ func (c *circle) update() {
 		c.onPool(c.ID, r.Pool)
 	}
 	c.Device.Witness.Times(c.ID, r != nil && r.Devices.Get(c.Device.Self).Storage && len(r.Invitations) > 0)
-	for _, d := range c.presence.Update(discovery.View{Membership: c.Membership(), Voters: voters, Roster: c.KnownState().Roster, Councils: state.Config.GetCouncils(), Verified: verified}) {
+	for _, d := range c.presence.Update(discovery.View{Membership: c.Membership(), Voters: voters, Roster: c.KnownState().Roster, Councils: state.Config.GetCouncils(), Seated: c.herald.seat.Occupied()}) {
 		c.Device.Donor.Drop(c.ID, d)
 	}
 }
