@@ -49,6 +49,8 @@ type Invitation struct {
 	Issuer string `json:"issuer,omitempty"`
 	// Replaces is set only for a recovery key. It is the id of the device that made it, and that its use would remove.
 	Replaces string `json:"replaces,omitempty"`
+	// Made is set only for a recovery key that can't recover the strand.
+	Made time.Time `json:"made,omitzero"`
 }
 
 // Invite commits a single-use invitation. The link works while the inviter is offline. Nobody can grant more than they hold.
@@ -119,10 +121,16 @@ func (s *Strand) Invitations(ctx context.Context, opts ...Option) ([]Invitation,
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(convert(r.Invitations, invitationOf), func(v Invitation) bool { return !time.Now().Before(v.Expires) }), nil
+	open := slices.DeleteFunc(convert(r.Invitations, invitationOf), func(v Invitation) bool { return !time.Now().Before(v.Expires) })
+	for d := range r.Devices.All() {
+		for _, k := range d.OpenKeys() {
+			open = append(open, Invitation{ID: k.Id, Expires: roster.Never, For: d.Member, Issuer: d.Member, Replaces: d.ID.String(), Made: time.Unix(k.Made, 0).UTC()})
+		}
+	}
+	return open, nil
 }
 
-// Revoke cancels an unused invitation.
+// Revoke cancels an unused invitation or recovery key.
 func (s *Strand) Revoke(ctx context.Context, id string) (Position, error) {
 	return positionOf(s.change(ctx, roster.Revoke(id)))
 }

@@ -36,6 +36,8 @@ type Device struct {
 	Removed bool      `json:"removed,omitempty"`
 	// AddedBy is the member who invited the device. An admin who replaces a lost device shows here.
 	AddedBy string `json:"added_by,omitempty"`
+	// HasKey says that a recovery key can put another device in its place, even once it is removed.
+	HasKey bool `json:"has_key,omitempty"`
 }
 
 // Members lists everyone who is or was a member, by name. It is fresh unless given [Stale].
@@ -51,7 +53,7 @@ func membersOf(r *roster.Roster) []Member {
 	devices := map[string][]Device{}
 	for d := range r.Devices.All() {
 		devices[d.Member] = append(devices[d.Member], Device{
-			ID: d.ID.String(), Name: d.Name, Joined: d.Joined, Storage: d.Storage, Host: d.Host, Removed: d.Removed, AddedBy: d.AddedBy,
+			ID: d.ID.String(), Name: d.Name, Joined: d.Joined, Storage: d.Storage, Host: d.Host, Removed: d.Removed, AddedBy: d.AddedBy, HasKey: len(d.OpenKeys()) > 0,
 		})
 	}
 	members := make([]Member, 0, r.Members.Len())
@@ -111,24 +113,49 @@ func (s *Strand) nameNewDevice(ctx context.Context, name string) error {
 // Remove removes a member with all its devices, or one device, and cancels their unused invitations.
 // From the position returned, they commit nothing and receive nothing.
 // A storage device first loses its storage. If only that is done, the error is [ErrUnknownOutcome]: repeat the removal.
+//
+// The recovery keys of a device outlast it, unless they can recover the strand. For a stolen one, use [Strand.RemoveWith].
 func (s *Strand) Remove(ctx context.Context, who string) (Position, error) {
+	removal, err := s.RemoveWith(ctx, who, RemoveOptions{})
+	return removal.Position, err
+}
+
+// RemoveOptions adjusts [Strand.RemoveWith].
+type RemoveOptions struct {
+	// RevokeKeys ends the device's recovery keys in the same commit, since a thief may have made them. It also works for a
+	// device that has been removed, and fails with [ErrInviteUsed] if one of its keys has been used.
+	RevokeKeys bool `json:"revoke_keys,omitempty"`
+}
+
+// Removal is what [Strand.RemoveWith] has done.
+type Removal struct {
+	Position Position `json:"position"`
+	// RecoveryKeys can still bring the removed device's member back. Offer to revoke them.
+	RecoveryKeys []KeyLeft `json:"recovery_keys,omitempty"`
+}
+
+// KeyLeft is a recovery key's id, the device that made it, and when.
+type KeyLeft = roster.KeyLeft
+
+// RemoveWith is [Strand.Remove], which also says which recovery keys are left.
+func (s *Strand) RemoveWith(ctx context.Context, who string, o RemoveOptions) (Removal, error) {
 	if who == roster.Self {
-		return 0, failure.New(ErrInvalid, "name the member or device to remove")
+		return Removal{}, failure.New(ErrInvalid, "name the member or device to remove")
 	}
-	return s.remove(ctx, who)
+	return s.remove(ctx, who, o)
 }
 
 // Leave removes this device's own member. The local replica stays readable until [Node.Forget].
 func (s *Strand) Leave(ctx context.Context) (Position, error) {
-	position, err := s.remove(ctx, roster.Self)
+	removal, err := s.remove(ctx, roster.Self, RemoveOptions{})
 	if err == nil {
 		s.strand().NoteRemoval() // the replica says so too, but perhaps not before a call to Forget
 	}
-	return position, err
+	return removal.Position, err
 }
 
-func (s *Strand) remove(ctx context.Context, who string) (Position, error) {
-	position, err := txn.Remove(ctx, who, func(r txn.Request) (txn.Receipt, error) {
+func (s *Strand) remove(ctx context.Context, who string, o RemoveOptions) (Removal, error) {
+	receipt, err := txn.Remove(ctx, who, !o.RevokeKeys, func(r txn.Request) (txn.Receipt, error) {
 		if r.Harmless {
 			return s.strand().Submit(ctx, r)
 		}
@@ -139,5 +166,5 @@ func (s *Strand) remove(ctx context.Context, who string) (Position, error) {
 			err = failure.Unfinished(err, "%v. But %s", err, advice)
 		}
 	}
-	return position, err
+	return Removal{receipt.Position, roster.KeysLeft(receipt.Results)}, err
 }

@@ -290,6 +290,7 @@ func (s *Strand) finishCreating(ctx context.Context, name string, o CreateOption
 	}
 	// Create can't be repeated, so one step's failure stops no other, and each says how to finish it.
 	unfinished := []error{s.nameNewDevice(ctx, o.DeviceName)}
+	_ = s.strand().OfferKey(ctx, false) // the node keeps trying, and the status warns
 	if o.KeepHistory != 0 {
 		if _, err := s.KeepHistory(ctx, o.KeepHistory); err != nil {
 			unfinished = append(unfinished, failure.Unfinished(err, "strand %q was created, but keeps no history yet: %v. Finish with `strandline history`", name, err))
@@ -319,7 +320,7 @@ type JoinOptions struct {
 	As string `json:"as,omitempty"`
 	// DeviceName helps people to tell this device from the member's others.
 	DeviceName string `json:"device_name,omitempty"`
-	// RecoveryKey, from [Strand.NewRecoveryKey], admits this device and removes the one that made the key.
+	// RecoveryKey, from [Strand.NewRecoveryKey] or [Node.NewRecoveryKey], admits this device and removes the one that made the key.
 	// The link is then the strand's [Strand.Address], or any link to it, used or expired.
 	RecoveryKey string `json:"recovery_key,omitempty"`
 	// Overrule follows the link's recovery though the strand's storage rejects it. That is right only if the storage was stolen.
@@ -384,6 +385,9 @@ func (s *Strand) finishJoining(ctx context.Context, l invite.Link, o JoinOptions
 	}
 	if err == nil {
 		err = s.nameNewDevice(ctx, o.DeviceName)
+	}
+	if err == nil {
+		_ = s.strand().OfferKey(ctx, false) // the node keeps trying, and the status warns
 	}
 	if err != nil || o.NoWait {
 		return err

@@ -1,6 +1,7 @@
 package strandline
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -16,18 +17,21 @@ import (
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-// RecoveryKey lets an admin replace a lost device. See [Strand.NewRecoveryKey].
+// RecoveryKey lets a member replace a lost device. See [Strand.NewRecoveryKey].
 type RecoveryKey struct {
 	// ID is what [Strand.Revoke] takes.
 	ID string `json:"id"`
-	// Key is the secret, which is short enough to copy by hand. Whoever has it can become the admin.
+	// Key is the secret, which is short enough to copy by hand. Whoever has it can become that member.
 	Key string `json:"key"`
 	// Address is the strand's, as [Strand.Address] returns it.
 	Address string `json:"address"`
+	// Recovers says that it is an admin's, which can also recover the strand.
+	Recovers bool `json:"recovers,omitempty"`
 }
 
-// NewRecoveryKey commits a key that an admin keeps on paper, against the loss of this device. With it, [Node.Join] admits
-// a new device and removes this one. It works once and doesn't expire. It ends when this device makes another, or is removed.
+// NewRecoveryKey commits a key that a member keeps on paper, against the loss of this device. With it, [Node.Join] admits
+// a new device and removes this one. It works once and doesn't expire. It ends when this device makes another for this strand.
+// An admin's can also recover the strand, and ends when this device is removed. Any other member's outlasts that.
 // So after [ErrUnknownOutcome] keep both the earlier key and the error's RecoveryKey: the new one works if the error's ID commits, and the earlier one if not.
 func (s *Strand) NewRecoveryKey(ctx context.Context) (RecoveryKey, error) {
 	return s.CommitRecoveryKey(ctx, s.DraftRecoveryKey())
@@ -36,18 +40,26 @@ func (s *Strand) NewRecoveryKey(ctx context.Context) (RecoveryKey, error) {
 // DraftRecoveryKey returns a random key, which works only after [Strand.CommitRecoveryKey]. It changes nothing, and needs no network.
 func (s *Strand) DraftRecoveryKey() string { return invite.NewRecoveryKey(s.strand().ID()).String() }
 
-// CommitRecoveryKey is [Strand.NewRecoveryKey] for a draft. An admin who has written that down first has a key that
+// CommitRecoveryKey is [Strand.NewRecoveryKey] for a draft. Whoever has written that down first has a key that
 // works, whatever becomes of the call. After [ErrUnknownOutcome] it can be repeated with the same draft.
 func (s *Strand) CommitRecoveryKey(ctx context.Context, draft string) (RecoveryKey, error) {
 	key, err := invite.ParseRecoveryKey(draft)
 	if err != nil {
 		return RecoveryKey{}, err
+	} else if key.ForAll() {
+		return RecoveryKey{}, failure.New(ErrInvalid, "that is a draft of a key for all strands, and not for this one")
 	}
 	private, err := key.Private(s.strand().ID())
 	if err != nil {
 		return RecoveryKey{}, err
 	}
 	l, _, err := s.issueWith(ctx, private, roster.Offer{Kind: roster.Recovery})
+	recovers := !errors.Is(err, ErrForbidden) // only the leader knows who is an admin just now
+	if !recovers {
+		if l, err = s.link(private); err == nil {
+			_, err = s.change(ctx, roster.EnrolKey(l.Strand, s.owner.node().Device(), l.PublicKey(), false))
+		}
+	}
 	if errors.Is(err, ErrUnknownOutcome) {
 		doubt := *failure.From(err)
 		doubt.Message += ". If it commits, any earlier recovery key of this device ends: keep both that and the new one until the outcome is known"
@@ -56,7 +68,11 @@ func (s *Strand) CommitRecoveryKey(ctx context.Context, draft string) (RecoveryK
 	} else if err != nil {
 		return RecoveryKey{}, err
 	}
-	return RecoveryKey{ID: l.ID(), Key: key.String(), Address: l.Address()}, nil
+	made := RecoveryKey{ID: l.ID(), Key: key.String(), Address: l.Address(), Recovers: recovers}
+	if !recovers {
+		made.ID = invite.PersonalID(l.Strand, made.ID)
+	}
+	return made, nil
 }
 
 // Address says where the strand can be found, for use with a recovery key, or by a member after a recovery. It needs no network, and admits nobody.
@@ -94,10 +110,31 @@ func (s *Strand) removeLost(ctx context.Context, key ed25519.PublicKey) error {
 	return nil
 }
 
-var errKeyUnused = failure.New(ErrInvalid, "this device is already a member of the strand; the recovery key is still unused")
+var errKeyUnused = failure.New(ErrInvalid, "this device is already a member of the strand; the recovery key is still unused, and has removed no device")
 
-// finishReplacing is removeLost for the key with an id. It goes by positions, since a clock may have been wrong at any of the dates.
-func (s *Strand) finishReplacing(ctx context.Context, key string) (usedHere bool, _ error) {
+// finishReplacing is removeLost for the key with a link's id.
+func (s *Strand) finishReplacing(ctx context.Context, key string) (usedHere bool, err error) {
+	r, err := s.strand().AskRoster(ctx, false)
+	if err != nil {
+		return false, err
+	}
+	self := s.owner.node().Device()
+	if personal, _ := r.FindKey(invite.PersonalID(s.strand().ID(), key)); personal != nil { // its redemption has removed the lost device
+		usedHere = bytes.Equal(personal.GetUsedBy(), self[:])
+	} else if !r.IsConfined(self) {
+		if usedHere, err = s.removeLostAdmin(ctx, key); err != nil {
+			return usedHere, err
+		}
+	}
+	return usedHere, s.strand().Admission().Remember(func(m *wire.Membership) {
+		if m.GetReplacing() == key {
+			m.Replacing = ""
+		}
+	})
+}
+
+// removeLostAdmin goes by positions, since a clock may have been wrong at any of the dates.
+func (s *Strand) removeLostAdmin(ctx context.Context, key string) (usedHere bool, _ error) {
 	unfinished := s.strand().Membership().GetReplacing() == key
 	var lost string
 	var admissions int
@@ -106,24 +143,15 @@ func (s *Strand) finishReplacing(ctx context.Context, key string) (usedHere bool
 	if err == nil {
 		err = result.Scan(&lost, &admissions)
 	}
-	if err != nil {
-		return false, err
-	}
 	// A device that has been admitted again since no longer knows the position at which it used the key.
-	if lost != "" && (unfinished || admissions == 1) {
-		returned, err := s.joinedLater(ctx, lost)
-		if err == nil && !returned {
-			_, err = s.Remove(ctx, lost)
-		}
-		if err != nil {
-			return true, err
-		}
+	if err != nil || lost == "" || !unfinished && admissions != 1 {
+		return lost != "", err
 	}
-	return lost != "", s.strand().Admission().Remember(func(m *wire.Membership) {
-		if m.GetReplacing() == key {
-			m.Replacing = ""
-		}
-	})
+	settled, err := s.isGoneOrBack(ctx, lost)
+	if err == nil && !settled {
+		_, err = s.RemoveWith(ctx, lost, RemoveOptions{RevokeKeys: true})
+	}
+	return true, err
 }
 
 // keepReplacing finishes each join with a recovery key that its caller has not, until ctx ends.
@@ -147,12 +175,12 @@ func (n *Node) keepReplacing(ctx context.Context) {
 	}
 }
 
-// joinedLater reports whether another device is a member, and has joined since this one did.
-func (s *Strand) joinedLater(ctx context.Context, device string) (bool, error) {
+// isGoneOrBack reports whether another device has been removed, or has joined since this one did.
+func (s *Strand) isGoneOrBack(ctx context.Context, device string) (bool, error) {
 	r, err := s.strand().AskRoster(ctx, true)
 	if err != nil {
 		return false, err
 	}
 	id, err := ids.ParseDevice(device)
-	return !r.Devices.Get(id).Removed && r.Devices.Get(id).Since > r.Devices.Get(s.strand().node.Device()).Since, err
+	return r.Devices.Get(id).Removed || r.Devices.Get(id).Since > r.Devices.Get(s.strand().node.Device()).Since, err
 }

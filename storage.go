@@ -169,7 +169,7 @@ func (s *Strand) RemoveHost(ctx context.Context, address string) (Position, erro
 	if err != nil || !r.Devices.Get(target.Device).Host && !slices.ContainsFunc(r.DevicesOf(target.Member), func(d roster.Device) bool { return d.Host }) {
 		return 0, failure.New(ErrNotFound, "the strand has no such host")
 	}
-	return s.remove(ctx, target.Member)
+	return s.Remove(ctx, target.Member)
 }
 
 // Recovery reports what [Strand.Recover] did.

@@ -63,17 +63,17 @@ func listJSON[T any](s *Strand, level string, read func(context.Context, ...stra
 	return call(s, func(ctx context.Context) (string, error) { return toJSON(read(ctx, opts...)) })
 }
 
-// RecoveryKey lets an admin replace a lost device.
+// RecoveryKey lets a member replace a lost device.
 type RecoveryKey struct {
 	ID string
-	// Key is the secret to write down. Whoever has it can become the admin.
+	// Key is the secret to write down. Whoever has it can become that member.
 	Key string
 	// Address is the strand's, as [Strand.Address] returns it.
 	Address string
 }
 
-// NewRecoveryKey commits a key for [Node.JoinWithRecoveryKey], which an admin keeps on paper. It works once, and doesn't expire.
-// It ends when this device makes another, or is removed.
+// NewRecoveryKey commits a key for [Node.JoinWithRecoveryKey], which a member keeps on paper. It works once, and doesn't expire.
+// It ends when this device makes another. An admin's also ends when this device is removed.
 // After any error, [Strand.NextRecoveryKey] still shows the key, and a repeat commits the same one.
 func (s *Strand) NewRecoveryKey() (*RecoveryKey, error) {
 	return call(s, func(ctx context.Context) (*RecoveryKey, error) {
@@ -87,7 +87,7 @@ func (s *Strand) NewRecoveryKey() (*RecoveryKey, error) {
 }
 
 // NextRecoveryKey returns the key that [Strand.NewRecoveryKey] will commit, until that succeeds or the node closes.
-// Show it first, and the admin has a key that works even if the call ends in unknown_outcome, or the app is killed.
+// Show it first, and the member has a key that works even if the call ends in unknown_outcome, or the app is killed.
 func (s *Strand) NextRecoveryKey() string {
 	key, _ := s.node.draftKeys.LoadOrStore(s.strand.ID(), s.strand.DraftRecoveryKey())
 	return key.(string)
@@ -132,6 +132,30 @@ func (s *Strand) SetRole(role, can string) (int64, error) {
 // Remove removes a member or device, and returns the commit's position.
 func (s *Strand) Remove(who string) (int64, error) {
 	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.Remove(ctx, who)) })
+}
+
+// RemoveJSON is [Strand.Remove], and lists the recovery keys that outlast a device. A thief may have made those, so for a stolen one set revokeKeys.
+func (s *Strand) RemoveJSON(who string, revokeKeys bool) (string, error) {
+	return call(s, func(ctx context.Context) (string, error) {
+		return toJSON(s.strand.RemoveWith(ctx, who, strandline.RemoveOptions{RevokeKeys: revokeKeys}))
+	})
+}
+
+// DraftRecoveryKey returns a random key for [Node.CommitRecoveryKeyJSON]. Show it first, so that the member has it whatever becomes of that call.
+func DraftRecoveryKey() string { return strandline.DraftRecoveryKey() }
+
+// CommitRecoveryKeyJSON makes a draft the key for all of this device's strands, and those that it joins later. It lists
+// the strands, and says in which the key works already. It can be repeated.
+func (n *Node) CommitRecoveryKeyJSON(draft string) (string, error) {
+	return within(n, n.timeout, func(ctx context.Context) (string, error) { return toJSON(n.node.CommitRecoveryKey(ctx, draft)) })
+}
+
+// JoinAllJSON puts this device in the place of the one that made such a key, in each of its strands on a pool, and lists them.
+// Like [Node.Join] it doesn't wait for the data. After unknown_outcome, whose message says which are still to do, call it again.
+func (n *Node) JoinAllJSON(pool, key string, noCopy bool) (string, error) {
+	return within(n, n.timeout, func(ctx context.Context) (string, error) {
+		return toJSON(n.node.JoinAll(ctx, pool, strandline.JoinOptions{RecoveryKey: key, NoCopy: noCopy, NoWait: true}))
+	})
 }
 
 // Leave removes this device's own member, and returns the commit's position.

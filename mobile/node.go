@@ -204,7 +204,7 @@ func (n *Node) Join(link, name string) (*Strand, error) {
 	})
 }
 
-// JoinWithRecoveryKey admits this device in place of the admin's lost one, which it removes. address is the strand's, or
+// JoinWithRecoveryKey admits this device in place of a lost one, which it removes. address is the strand's, or
 // any link to it, used or expired. Like [Node.Join] it doesn't wait for the data. If it fails, call it again.
 func (n *Node) JoinWithRecoveryKey(address, key string) (*Strand, error) {
 	if key == "" {

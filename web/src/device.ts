@@ -3,7 +3,7 @@ import { StrandlineError } from './error.js'
 import { resultOf, type EventOf, type Operations, type RawResult } from './protocol.js'
 import { subscribeAnew } from './push.js'
 import { transact, type Transaction, type TransactionOptions } from './transaction.js'
-import type { Invitation, InviteOptions, LinkDescription, Membership, Result, Statement, Value, Write } from './types.js'
+import type { Invitation, InviteOptions, KeyLeft, LinkDescription, Membership, RecoveryKey, Result, Statement, Value, Write } from './types.js'
 
 export interface OpenOptions {
   /** A device belongs to one strand, so a site that uses several gives each a name. */
@@ -65,9 +65,11 @@ export class Device {
   /**
    * Redeems a link. Call it only when the user asks: apps and mail filters open links by themselves, in browsers of
    * their own. After `unknown_outcome`, repeat it with the same link.
+   *
+   * With a `recoveryKey`, this browser takes the place of the device that made that. The link is then the strand's address, or any link to it.
    */
-  join(link: string, { as, signal }: { as?: string } & Cancellable = {}): Promise<Membership> {
-    return this.#connection.call('join', { link, as }, { signal })
+  join(link: string, { as, recoveryKey, signal }: { as?: string, recoveryKey?: string } & Cancellable = {}): Promise<Membership> {
+    return this.#connection.call('join', { link, as, recoveryKey }, { signal })
   }
 
   /** Looks for this device's strand where a link or address says that it is, and follows any recovery that it comes from. */
@@ -162,8 +164,22 @@ export class Device {
   /** Cancels an unused invitation. */
   async revoke(id: string) { await this.#connection.call('revoke', { id }) }
 
-  /** Removes a member or a device. */
-  async remove(who: string) { await this.#connection.call('remove', { who }) }
+  /**
+   * Removes a member or a device, and gives the recovery keys that outlast a device. A thief may have made those, so for
+   * a stolen one set `revokeKeys`.
+   */
+  async remove(who: string, { revokeKeys }: { revokeKeys?: boolean } = {}): Promise<{ recoveryKeys: KeyLeft[] }> {
+    const left = await this.#connection.call('remove', { who, revokeKeys })
+    return { recoveryKeys: Array.isArray(left) ? left : [] } // an earlier release's worker gives a position, and leaves none
+  }
+
+  /** Gives a random key for `recoveryKey`, to show first, so that the member has it whatever becomes of that call. */
+  draftRecoveryKey(): Promise<string> { return this.#connection.call('draftRecoveryKey', {}) }
+
+  /** Commits a key with which `join` puts another device in this browser's place, and ends any earlier one. It can be repeated with the same draft. */
+  async recoveryKey(draft?: string): Promise<RecoveryKey> {
+    return this.#connection.call('recoveryKey', { key: draft ?? await this.draftRecoveryKey() })
+  }
 
   /**
    * Has a service worker get an empty `push` event after a commit calls `strand_notify()` with this member, and gives the

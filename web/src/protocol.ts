@@ -1,6 +1,6 @@
 // What tabs and the worker say to one another. Tabs of different releases may meet, so these only ever gain fields.
 
-import type { Failure, Invitation, InviteOptions, LinkDescription, Membership, Result, Statement, Value, Write } from './types.js'
+import type { Failure, Invitation, InviteOptions, KeyLeft, LinkDescription, Membership, RecoveryKey, Result, Statement, Value, Write } from './types.js'
 
 export type RawResult = Omit<Result, 'rows' | 'values'> & { rows: Value[][] }
 
@@ -16,12 +16,14 @@ export type Step = { statement: Statement } | { commit: boolean }
 export interface Operations {
   inspect: { args: { link: string }, result: LinkDescription }
   membership: { args: object, result: Membership | undefined }
-  join: { args: { link: string, as?: string }, result: Membership }
+  join: { args: { link: string, as?: string, recoveryKey?: string }, result: Membership }
   follow: { args: { link: string }, result: null }
   erase: { args: object, result: null }
   invite: { args: InviteOptions, result: Invitation }
   revoke: { args: { id: string }, result: number }
-  remove: { args: { who: string }, result: number }
+  remove: { args: { who: string, revokeKeys?: boolean }, result: KeyLeft[] | number }
+  draftRecoveryKey: { args: object, result: string }
+  recoveryKey: { args: { key: string }, result: RecoveryKey }
   setPushAddress: { args: { url: string, key?: string }, result: number }
   read: { args: { statements: readonly Statement[] }, result: RawResult[] }
   run: { args: { statements: readonly Statement[], key?: string }, result: RawResult[] }

@@ -118,3 +118,9 @@ export interface Invitation extends LinkDescription {
   /** The secret to hand over. */
   link: string
 }
+
+/** A secret to keep on paper, and the strand's address, which goes with it and admits nobody. `revoke` takes the id. */
+export interface RecoveryKey { id: string, key: string, address: string }
+
+/** A recovery key that has outlasted the device which made it. */
+export interface KeyLeft { id: string, device: string, made: Date }

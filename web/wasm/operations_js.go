@@ -19,6 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/strands/join"
 	"github.com/strandline/strandline/internal/transactions/txn"
 	"github.com/strandline/strandline/internal/transactions/txn/live"
+	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -48,7 +49,19 @@ var deviceOperations = map[string]func(*light.Device, call) (any, error){
 		if who == roster.Self { // which would remove the whole member, for an argument that was only forgotten
 			return nil, failure.New(failure.Invalid, "say which member or device to remove")
 		}
-		return d.Remove(c.ctx, c.key(), who)
+		left, err := d.Remove(c.ctx, c.key(), who, c.args.Get("revokeKeys").Truthy())
+		return listTo(left, func(k roster.KeyLeft) object { return object{"id": k.ID, "device": k.Device, "made": timeTo(k.Made)} }), err
+	},
+	"draftRecoveryKey": func(d *light.Device, _ call) (any, error) {
+		id, _ := d.Strand()
+		return invite.NewRecoveryKey(id).String(), nil
+	},
+	"recoveryKey": func(d *light.Device, c call) (any, error) {
+		l, err := d.CommitRecoveryKey(c.ctx, textIn(c.args, "key"))
+		if err != nil {
+			return nil, err
+		}
+		return object{"id": invite.PersonalID(l.Strand, l.ID()), "key": textIn(c.args, "key"), "address": l.Address()}, nil
 	},
 	"setPushAddress": func(d *light.Device, c call) (any, error) {
 		op, err := roster.SetPushAddress(textIn(c.args, "url"), textIn(c.args, "key"))
@@ -81,7 +94,7 @@ func mayWrite(statements []programs.Statement) bool {
 // A key gives both one verdict. Without one, only what is wrong with the request itself does.
 var finalCodes = map[string][]failure.Code{
 	"run": verdicts, "queue": verdicts, "remove": verdicts, "revoke": verdicts, "invite": verdicts, "setPushAddress": verdicts,
-	"migrate": {failure.Invalid}, "cancel": nil, "join": join.Verdicts,
+	"migrate": {failure.Invalid}, "recoveryKey": {failure.InviteInvalid}, "cancel": nil, "join": join.Verdicts,
 }
 
 var verdicts = []failure.Code{failure.Rejected, failure.SQL, failure.Forbidden, failure.Invalid, failure.InviteUsed, failure.Undone, failure.MaybeUndone, failure.Spent}

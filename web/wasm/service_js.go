@@ -117,6 +117,11 @@ func linkTo(l invite.Link) object {
 func (s *service) join(c call) error {
 	text := textIn(c.args, "link")
 	l, err := invite.Parse(text)
+	if key := textIn(c.args, "recoveryKey"); key != "" {
+		if l, err = invite.Recover(key, text); err == nil {
+			text = l.String() // its redemption removes the lost device, unless that is a voter, which no browser can replace
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -29,24 +29,46 @@ func (d *Device) Invite(ctx context.Context, key string, offer roster.Offer) (in
 
 // Change commits an operation on the roster, such as [roster.Revoke], and returns its position. The key is as for [Device.Commit].
 func (d *Device) Change(ctx context.Context, key string, op []byte) (uint64, error) {
+	receipt, err := d.change(ctx, key, op)
+	return receipt.Position, err
+}
+
+func (d *Device) change(ctx context.Context, key string, op []byte) (txn.Receipt, error) {
 	receipt, err := d.contact.Submit(ctx, txn.Request{Op: op, Key: key})
 	if err == nil {
 		_ = d.contact.Remote.RenewOutline(ctx) // which is how a device learns that it has removed itself
 	}
-	return receipt.Position, err
+	return receipt, err
 }
 
 // Remove removes a member or device. All calls with one key, which must be random, are the same removal.
-func (d *Device) Remove(ctx context.Context, key, who string) (uint64, error) {
+// It returns the recovery keys that outlast a device, unless it is to revoke them.
+func (d *Device) Remove(ctx context.Context, key, who string, revokeKeys bool) ([]roster.KeyLeft, error) {
 	attempt := 0
-	return txn.Remove(ctx, who, func(r txn.Request) (txn.Receipt, error) {
+	receipt, err := txn.Remove(ctx, who, !revokeKeys, func(r txn.Request) (txn.Receipt, error) {
 		if r.Harmless {
 			return d.contact.Submit(ctx, r)
 		}
 		attempt++ // under the same key, it would get the same refusal
-		position, err := d.Change(ctx, fmt.Sprint(key, "-", attempt), r.Op)
-		return txn.Receipt{Position: position}, err
+		return d.change(ctx, fmt.Sprint(key, "-", attempt), r.Op)
 	})
+	return roster.KeysLeft(receipt.Results), err
+}
+
+// CommitRecoveryKey enrols a personal key for this strand, and returns a link with that and the strand's address. It can be repeated.
+func (d *Device) CommitRecoveryKey(ctx context.Context, draft string) (invite.Link, error) {
+	key, err := invite.ParseRecoveryKey(draft)
+	if err != nil {
+		return invite.Link{}, err
+	}
+	private, err := key.Private(d.strand.ID)
+	if err != nil {
+		return invite.Link{}, err
+	}
+	if _, err := d.change(ctx, "", roster.EnrolKey(d.strand.ID, d.ID(), ed25519.PublicKey(private[ed25519.SeedSize:]), false)); err != nil {
+		return invite.Link{}, err
+	}
+	return d.contact.Link(private)
 }
 
 // Confined reports whether the device's member reads only through its select capabilities, as far as the device knows.

@@ -171,7 +171,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 			results.Settle()
 		}
 	}
-	if call.GetEnlist() == nil && s == nil {
+	if call.GetEnlist() == nil && call.GetFindStrands() == nil && s == nil {
 		respond(nil, unserved)
 		return
 	}
@@ -184,6 +184,8 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		defer end()
 		if enlist := call.GetEnlist(); enlist != nil {
 			respond(new(wire.Reply), n.host.beEnlisted(ctx, from, enlist))
+		} else if find := call.GetFindStrands(); find != nil {
+			respond(n.host.findStrands(ctx, from, find))
 		} else if digests := call.GetSharedStrands(); digests != nil && slices.Contains(s.Voters(), from) {
 			respond(n.answerSharedStrands(from, digests))
 		} else {

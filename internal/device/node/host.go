@@ -42,13 +42,15 @@ type Host struct {
 	salts   atomic.Pointer[salts]
 	// refusing is held while the host address or a bar is changed.
 	refusing sync.Mutex
+	// finding is held for each search by a personal key.
+	finding task.LongLock
 }
 
 // Host returns the node's part as a host.
 func (n *Node) Host() *Host { return n.host }
 
 func newHost(n *Node) *Host {
-	h := &Host{Node: n, dismissed: make(chan struct{}, 1)}
+	h := &Host{Node: n, dismissed: make(chan struct{}, 1), finding: task.NewLongLock()}
 	n.device.Dismissed = func() { task.Notify(h.dismissed) }
 	if n.config.Host != nil {
 		h.tender = h.newTender()

@@ -145,7 +145,7 @@ func Open(c Config) (*Node, error) {
 	}
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	disk, memory, err := openDisk(c, store.Options{FS: c.FS, Logger: c.Logger, SalvageNote: salvagedKey, Salvage: func(key []byte) bool {
-		return key[0] == member.MembershipPrefix || key[0] == outbox.KeyPrefix || isHostKey(key)
+		return key[0] == member.MembershipPrefix || key[0] == outbox.KeyPrefix || key[0] == keyForAllKey || isHostKey(key)
 	}})
 	if err != nil {
 		return nil, err
@@ -214,7 +214,7 @@ func (n *Node) start() (err error) {
 	if err := n.doubtOwnCommits(); err != nil {
 		return err
 	}
-	if err := errors.Join(n.host.loadGuests(), n.loadSalvaged()); err != nil {
+	if err := errors.Join(n.host.loadGuests(), n.loadSalvaged(), n.loadKeyForAll()); err != nil {
 		return err
 	}
 	unfinished, err := n.unfinishedErasures()

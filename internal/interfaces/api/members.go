@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 )
@@ -29,7 +30,11 @@ func grant(ctx context.Context, c call, q jsonapi.Grant) (any, error) {
 }
 
 func remove(ctx context.Context, c call) (any, error) {
-	return committed(c.strand.Remove(ctx, c.PathValue("who")))
+	revoke := c.URL.Query().Get("revoke_keys")
+	if revoke != "" && revoke != "true" && revoke != "false" {
+		return nil, failure.New(failure.Invalid, `"revoke_keys" is true or false, not %.40q`, revoke)
+	}
+	return c.strand.RemoveWith(ctx, c.PathValue("who"), strandline.RemoveOptions{RevokeKeys: revoke == "true"})
 }
 
 func nameDevice(ctx context.Context, c call, q jsonapi.DeviceName) (any, error) {
@@ -38,6 +43,17 @@ func nameDevice(ctx context.Context, c call, q jsonapi.DeviceName) (any, error) 
 
 func newRecoveryKey(ctx context.Context, c call, q jsonapi.DraftKey) (any, error) {
 	return c.strand.CommitRecoveryKey(ctx, cmp.Or(q.Key, c.strand.DraftRecoveryKey()))
+}
+
+func (s *Server) newKeyForAll(ctx context.Context, _ call, q jsonapi.DraftKey) (any, error) {
+	return s.node.CommitRecoveryKey(ctx, cmp.Or(q.Key, strandline.DraftRecoveryKey()))
+}
+
+func (s *Server) joinAll(ctx context.Context, _ call, q jsonapi.JoinAll) (any, error) {
+	ctx, cancel := s.untilStopping(ctx)
+	defer cancel()
+	strands, err := s.node.JoinAll(ctx, q.Pool, q.JoinOptions)
+	return jsonapi.Outcomes{Strands: strands}, err
 }
 
 func draftRecoveryKey(_ context.Context, c call) (any, error) {

@@ -32,6 +32,9 @@ func (s *Server) jsonRoutes() map[string]handler {
 		"POST /v1/join":    with(s.join),
 		"POST /v1/vouch":   s.vouch,
 
+		"POST /v1/recovery-key": with(s.newKeyForAll),
+		"POST /v1/join-all":     with(s.joinAll),
+
 		"PUT /v1/strands":           withUpload(s, s.create, func(q *jsonapi.Create) *string { return &q.From }),
 		"PUT" + strand + "/restore": withUpload(s, restore, func(q *jsonapi.Restore) *string { return &q.Path }),
 		"GET" + strand + "/pages":   s.snapshotPages,

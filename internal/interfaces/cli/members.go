@@ -184,7 +184,7 @@ func membersTable(members []strandline.Member, self string) *screen.Table {
 		}
 		for _, d := range m.Devices {
 			notes := slices.DeleteFunc([]string{
-				when(d.ID == self, "this device"), when(d.Storage, "storage"), when(d.Host, "host"), when(d.Removed, "removed"),
+				when(d.ID == self, "this device"), when(d.Storage, "storage"), when(d.Host, "host"), when(d.Removed, "removed"), when(d.HasKey, "recovery key"),
 				when(d.AddedBy != "" && d.AddedBy != m.ID, "added by "+names[d.AddedBy]),
 				when(len(m.Devices) > 1, "joined "+d.Joined.Local().Format(time.DateOnly)),
 			}, func(note string) bool { return note == "" })
@@ -238,13 +238,23 @@ func (a *app) grantCommand() *cobra.Command {
 }
 
 func (a *app) removeCommand() *cobra.Command {
-	return &cobra.Command{
+	var o strandline.RemoveOptions
+	cmd := &cobra.Command{
 		Use: "remove NAME WHO", Short: "Remove a member or one device",
-		Long: "Removes a member with all its devices, or one device, and cancels their unused invitations and recovery keys.\n" + whoHelp,
+		Long: "Removes a member with all its devices, or one device, and cancels their unused invitations.\n" +
+			"A device's recovery keys outlast it, unless they can recover the strand. For a stolen one, add --revoke-keys.\n" + whoHelp,
 		Args: arguments(2, 2), ValidArgsFunction: a.completing(strandNames, memberIDs),
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
-			position, err := s.Remove(ctx, clean(args[1]))
-			return a.committed(position, err, "Removed %s, who keeps what they had but gets nothing after position %d.", args[1], position)
+			removal, err := s.RemoveWith(ctx, clean(args[1]), o)
+			if err == nil {
+				err = a.tell(removal, "Removed %s, who keeps what they had but gets nothing after position %d.", args[1], removal.Position)
+			}
+			if err != nil || len(removal.RecoveryKeys) == 0 {
+				return err
+			}
+			return a.offerRevocation(ctx, s, args[0], removal.RecoveryKeys)
 		}),
 	}
+	cmd.Flags().BoolVar(&o.RevokeKeys, "revoke-keys", false, "also end the device's recovery keys, which a thief may have made")
+	return cmd
 }

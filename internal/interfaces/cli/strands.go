@@ -66,6 +66,7 @@ func oneLink(cmd *cobra.Command, args []string) error {
 
 func (a *app) joinCommand() *cobra.Command {
 	var o strandline.JoinOptions
+	var all bool
 	cmd := &cobra.Command{
 		Use:   "join LINK",
 		Short: "Redeem an invitation, and copy its strand",
@@ -74,13 +75,18 @@ If it is interrupted, run it again with the same link. A LINK of - is read from 
 A device that is already in the strand tries the link's relays, and leaves it unused; the strand's address will do too.
 If the link comes from a recovery, the device follows that. A former admin can make such a link, so be sure who sent it.
 
-With --recovery-key, this device takes the place of the admin's lost one, which is removed.
-LINK is then the strand's address, or any link to the strand, used or expired.`,
+With --recovery-key, this device takes the place of the lost one, which is removed.
+LINK is then the strand's address, or any link to the strand, used or expired. With --all, it is a pool's address.`,
 		Args: oneLink, ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: a.withNode(func(ctx context.Context, node *client.Client, args []string) (err error) {
 			link := strings.Join(args, " ")
 			if err := a.fromInput(ctx, &link, &o.RecoveryKey); err != nil {
 				return err
+			}
+			if all && o.RecoveryKey == "" {
+				return usagef("--all needs --recovery-key")
+			} else if all {
+				return a.joinAll(ctx, node, clean(link), o)
 			}
 			held, err := node.Strands(ctx)
 			if err != nil {
@@ -105,6 +111,7 @@ LINK is then the strand's address, or any link to the strand, used or expired.`,
 	cmd.Flags().StringVar(&o.As, "as", "", "take this `NAME` as a member, unless the invitation sets one")
 	deviceNameFlag(cmd, &o.DeviceName)
 	cmd.Flags().StringVar(&o.RecoveryKey, "recovery-key", "", "replace the device that made `KEY`; - reads it from standard input")
+	cmd.Flags().BoolVar(&all, "all", false, "with a key from recovery-key --all: return to each of its strands on a pool")
 	cmd.Flags().BoolVar(&o.Overrule, "overrule", false, "follow a recovery that the old storage rejects, because that was stolen")
 	cmd.Flags().BoolVar(&o.NoCopy, "no-copy", false, "keep no copy on this device, and run its SQL on the storage devices")
 	cmd.Flags().BoolVar(&o.NoWait, "no-wait", false, "return once redeemed, and leave the node copying")

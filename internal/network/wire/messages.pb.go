@@ -3985,6 +3985,7 @@ type Call struct {
 	//	*Call_PoolTable
 	//	*Call_SharedStrands
 	//	*Call_PoolWaits
+	//	*Call_FindStrands
 	//	*Call_Slow
 	Request isCall_Request `protobuf_oneof:"request"`
 	// As in Submit.
@@ -4200,6 +4201,15 @@ func (x *Call) GetPoolWaits() uint64 {
 	return 0
 }
 
+func (x *Call) GetFindStrands() *FindStrands {
+	if x != nil {
+		if x, ok := x.Request.(*Call_FindStrands); ok {
+			return x.FindStrands
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetSlow() bool {
 	if x != nil {
 		if x, ok := x.Request.(*Call_Slow); ok {
@@ -4323,6 +4333,10 @@ type Call_PoolWaits struct {
 	PoolWaits uint64 `protobuf:"fixed64,92,opt,name=pool_waits,json=poolWaits,proto3,oneof"` // to a pool's host, which replies with its Waits. A keeper's that names its run vouches for that
 }
 
+type Call_FindStrands struct {
+	FindStrands *FindStrands `protobuf:"bytes,180,opt,name=find_strands,json=findStrands,proto3,oneof"` // to a pool's host; the body of the reply is a FoundStrands
+}
+
 type Call_Slow struct {
 	Slow bool `protobuf:"varint,140,opt,name=slow,proto3,oneof"` // which of the commits that you have led were slow? The body of the reply is a list of waits.Commit, as JSON
 }
@@ -4361,7 +4375,123 @@ func (*Call_SharedStrands) isCall_Request() {}
 
 func (*Call_PoolWaits) isCall_Request() {}
 
+func (*Call_FindStrands) isCall_Request() {}
+
 func (*Call_Slow) isCall_Request() {}
+
+// FindStrands asks a pool's host for the guests that have had a personal key.
+type FindStrands struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         []byte                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"` // of the pool's address
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`     // the public half
+	Proof         []byte                 `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"` // by the key, of the caller and the host
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindStrands) Reset() {
+	*x = FindStrands{}
+	mi := &file_strandline_wire_messages_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindStrands) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindStrands) ProtoMessage() {}
+
+func (x *FindStrands) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_wire_messages_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindStrands.ProtoReflect.Descriptor instead.
+func (*FindStrands) Descriptor() ([]byte, []int) {
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *FindStrands) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *FindStrands) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *FindStrands) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+type FoundStrands struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Strands []*FoundStrands_Strand `protobuf:"bytes,1,rep,name=strands,proto3" json:"strands,omitempty"`
+	// The host has guests whose members it can't read just now.
+	Partial       bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundStrands) Reset() {
+	*x = FoundStrands{}
+	mi := &file_strandline_wire_messages_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundStrands) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundStrands) ProtoMessage() {}
+
+func (x *FoundStrands) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_wire_messages_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundStrands.ProtoReflect.Descriptor instead.
+func (*FoundStrands) Descriptor() ([]byte, []int) {
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *FoundStrands) GetStrands() []*FoundStrands_Strand {
+	if x != nil {
+		return x.Strands
+	}
+	return nil
+}
+
+func (x *FoundStrands) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
 
 // Live says what a device has of its live queries. The body of the reply has each statement's result after its length,
 // which is 0 if the device has it.
@@ -4386,7 +4516,7 @@ type Live struct {
 
 func (x *Live) Reset() {
 	*x = Live{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[31]
+	mi := &file_strandline_wire_messages_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4398,7 +4528,7 @@ func (x *Live) String() string {
 func (*Live) ProtoMessage() {}
 
 func (x *Live) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[31]
+	mi := &file_strandline_wire_messages_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4411,7 +4541,7 @@ func (x *Live) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Live.ProtoReflect.Descriptor instead.
 func (*Live) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{31}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Live) GetSeen() [][]byte {
@@ -4473,7 +4603,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[32]
+	mi := &file_strandline_wire_messages_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4485,7 +4615,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[32]
+	mi := &file_strandline_wire_messages_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4498,7 +4628,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{32}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Cancel) GetId() uint64 {
@@ -4520,7 +4650,7 @@ type ResultsAt struct {
 
 func (x *ResultsAt) Reset() {
 	*x = ResultsAt{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[33]
+	mi := &file_strandline_wire_messages_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4532,7 +4662,7 @@ func (x *ResultsAt) String() string {
 func (*ResultsAt) ProtoMessage() {}
 
 func (x *ResultsAt) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[33]
+	mi := &file_strandline_wire_messages_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4545,7 +4675,7 @@ func (x *ResultsAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultsAt.ProtoReflect.Descriptor instead.
 func (*ResultsAt) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{33}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ResultsAt) GetIndex() uint64 {
@@ -4574,7 +4704,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[34]
+	mi := &file_strandline_wire_messages_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4586,7 +4716,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[34]
+	mi := &file_strandline_wire_messages_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4599,7 +4729,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{34}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Outline) GetWhole() bool {
@@ -4638,7 +4768,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[35]
+	mi := &file_strandline_wire_messages_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4650,7 +4780,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[35]
+	mi := &file_strandline_wire_messages_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4663,7 +4793,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{35}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -4734,7 +4864,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[36]
+	mi := &file_strandline_wire_messages_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4746,7 +4876,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[36]
+	mi := &file_strandline_wire_messages_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4759,7 +4889,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{36}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -4800,7 +4930,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[37]
+	mi := &file_strandline_wire_messages_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4812,7 +4942,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[37]
+	mi := &file_strandline_wire_messages_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4825,7 +4955,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{37}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -4897,7 +5027,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[38]
+	mi := &file_strandline_wire_messages_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4909,7 +5039,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[38]
+	mi := &file_strandline_wire_messages_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4922,7 +5052,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{38}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -5053,7 +5183,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[39]
+	mi := &file_strandline_wire_messages_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5065,7 +5195,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[39]
+	mi := &file_strandline_wire_messages_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5078,7 +5208,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{39}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{41}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -5099,7 +5229,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[40]
+	mi := &file_strandline_wire_messages_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5111,7 +5241,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[40]
+	mi := &file_strandline_wire_messages_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5124,7 +5254,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{40}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Ticket) GetName() string {
@@ -5181,7 +5311,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[41]
+	mi := &file_strandline_wire_messages_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5193,7 +5323,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[41]
+	mi := &file_strandline_wire_messages_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5206,7 +5336,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{41}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -5236,7 +5366,7 @@ type Tip struct {
 
 func (x *Tip) Reset() {
 	*x = Tip{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[42]
+	mi := &file_strandline_wire_messages_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5248,7 +5378,7 @@ func (x *Tip) String() string {
 func (*Tip) ProtoMessage() {}
 
 func (x *Tip) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[42]
+	mi := &file_strandline_wire_messages_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5261,7 +5391,7 @@ func (x *Tip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tip.ProtoReflect.Descriptor instead.
 func (*Tip) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{42}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Tip) GetHistory() uint64 {
@@ -5281,6 +5411,74 @@ func (x *Tip) GetNumber() uint64 {
 func (x *Tip) GetVoters() []byte {
 	if x != nil {
 		return x.Voters
+	}
+	return nil
+}
+
+type FoundStrands_Strand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`             // empty if the key has ended there
+	UsedBy        []byte                 `protobuf:"bytes,4,opt,name=used_by,json=usedBy,proto3" json:"used_by,omitempty"` // the device that the key has admitted
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundStrands_Strand) Reset() {
+	*x = FoundStrands_Strand{}
+	mi := &file_strandline_wire_messages_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundStrands_Strand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundStrands_Strand) ProtoMessage() {}
+
+func (x *FoundStrands_Strand) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_wire_messages_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundStrands_Strand.ProtoReflect.Descriptor instead.
+func (*FoundStrands_Strand) Descriptor() ([]byte, []int) {
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{32, 0}
+}
+
+func (x *FoundStrands_Strand) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *FoundStrands_Strand) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FoundStrands_Strand) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *FoundStrands_Strand) GetUsedBy() []byte {
+	if x != nil {
+		return x.UsedBy
 	}
 	return nil
 }
@@ -5659,7 +5857,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1b\n" +
-	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xc9\a\n" +
+	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\x8d\b\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -5684,7 +5882,8 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"pool_table\x18Z \x01(\fH\x00R\tpoolTable\x12'\n" +
 	"\x0eshared_strands\x18[ \x01(\fH\x00R\rsharedStrands\x12\x1f\n" +
 	"\n" +
-	"pool_waits\x18\\ \x01(\x06H\x00R\tpoolWaits\x12\x15\n" +
+	"pool_waits\x18\\ \x01(\x06H\x00R\tpoolWaits\x12B\n" +
+	"\ffind_strands\x18\xb4\x01 \x01(\v2\x1c.strandline.wire.FindStrandsH\x00R\vfindStrands\x12\x15\n" +
 	"\x04slow\x18\x8c\x01 \x01(\bH\x00R\x04slow\x12\x12\n" +
 	"\x04form\x18\x0f \x01(\rR\x04form\x12\x18\n" +
 	"\ahistory\x18\x1f \x01(\x06R\ahistory\x124\n" +
@@ -5692,7 +5891,19 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x06claims\x18) \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12,\n" +
 	"\x05stamp\x18* \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12)\n" +
 	"\x04live\x18\x16 \x01(\v2\x15.strandline.wire.LiveR\x04liveB\t\n" +
-	"\arequest\"\xb7\x01\n" +
+	"\arequest\"K\n" +
+	"\vFindStrands\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\fR\x05token\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"\xc9\x01\n" +
+	"\fFoundStrands\x12>\n" +
+	"\astrands\x18\x01 \x03(\v2$.strandline.wire.FoundStrands.StrandR\astrands\x12\x18\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\x1a_\n" +
+	"\x06Strand\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x17\n" +
+	"\aused_by\x18\x04 \x01(\fR\x06usedBy\"\xb7\x01\n" +
 	"\x04Live\x12\x12\n" +
 	"\x04seen\x18\x01 \x03(\fR\x04seen\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x17\n" +
@@ -5794,55 +6005,58 @@ func file_strandline_wire_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_strandline_wire_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_strandline_wire_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_strandline_wire_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_strandline_wire_messages_proto_goTypes = []any{
-	(Reason)(0),           // 0: strandline.wire.Reason
-	(Cause)(0),            // 1: strandline.wire.Cause
-	(Probe_Need)(0),       // 2: strandline.wire.Probe.Need
-	(Follow_Use)(0),       // 3: strandline.wire.Follow.Use
-	(*Envelope)(nil),      // 4: strandline.wire.Envelope
-	(*Failure)(nil),       // 5: strandline.wire.Failure
-	(*Moment)(nil),        // 6: strandline.wire.Moment
-	(*Council)(nil),       // 7: strandline.wire.Council
-	(*Signature)(nil),     // 8: strandline.wire.Signature
-	(*Probe)(nil),         // 9: strandline.wire.Probe
-	(*Busy)(nil),          // 10: strandline.wire.Busy
-	(*Standing)(nil),      // 11: strandline.wire.Standing
-	(*Upload)(nil),        // 12: strandline.wire.Upload
-	(*Summons)(nil),       // 13: strandline.wire.Summons
-	(*Submit)(nil),        // 14: strandline.wire.Submit
-	(*Transaction)(nil),   // 15: strandline.wire.Transaction
-	(*Question)(nil),      // 16: strandline.wire.Question
-	(*KeyOutcome)(nil),    // 17: strandline.wire.KeyOutcome
-	(*Verdicts)(nil),      // 18: strandline.wire.Verdicts
-	(*Verdict)(nil),       // 19: strandline.wire.Verdict
-	(*Synced)(nil),        // 20: strandline.wire.Synced
-	(*Early)(nil),         // 21: strandline.wire.Early
-	(*AskSynced)(nil),     // 22: strandline.wire.AskSynced
-	(*Check)(nil),         // 23: strandline.wire.Check
-	(*TransactionId)(nil), // 24: strandline.wire.TransactionId
-	(*Follow)(nil),        // 25: strandline.wire.Follow
-	(*Feed)(nil),          // 26: strandline.wire.Feed
-	(*Entry)(nil),         // 27: strandline.wire.Entry
-	(*Peer)(nil),          // 28: strandline.wire.Peer
-	(*Challenge)(nil),     // 29: strandline.wire.Challenge
-	(*Vitals)(nil),        // 30: strandline.wire.Vitals
-	(*Stamp)(nil),         // 31: strandline.wire.Stamp
-	(*StaleDisk)(nil),     // 32: strandline.wire.StaleDisk
-	(*Claim)(nil),         // 33: strandline.wire.Claim
-	(*Call)(nil),          // 34: strandline.wire.Call
-	(*Live)(nil),          // 35: strandline.wire.Live
-	(*Cancel)(nil),        // 36: strandline.wire.Cancel
-	(*ResultsAt)(nil),     // 37: strandline.wire.ResultsAt
-	(*Outline)(nil),       // 38: strandline.wire.Outline
-	(*Step)(nil),          // 39: strandline.wire.Step
-	(*LogAfter)(nil),      // 40: strandline.wire.LogAfter
-	(*Enlist)(nil),        // 41: strandline.wire.Enlist
-	(*Reply)(nil),         // 42: strandline.wire.Reply
-	(*Unknown)(nil),       // 43: strandline.wire.Unknown
-	(*Ticket)(nil),        // 44: strandline.wire.Ticket
-	(*Whereabouts)(nil),   // 45: strandline.wire.Whereabouts
-	(*Tip)(nil),           // 46: strandline.wire.Tip
+	(Reason)(0),                 // 0: strandline.wire.Reason
+	(Cause)(0),                  // 1: strandline.wire.Cause
+	(Probe_Need)(0),             // 2: strandline.wire.Probe.Need
+	(Follow_Use)(0),             // 3: strandline.wire.Follow.Use
+	(*Envelope)(nil),            // 4: strandline.wire.Envelope
+	(*Failure)(nil),             // 5: strandline.wire.Failure
+	(*Moment)(nil),              // 6: strandline.wire.Moment
+	(*Council)(nil),             // 7: strandline.wire.Council
+	(*Signature)(nil),           // 8: strandline.wire.Signature
+	(*Probe)(nil),               // 9: strandline.wire.Probe
+	(*Busy)(nil),                // 10: strandline.wire.Busy
+	(*Standing)(nil),            // 11: strandline.wire.Standing
+	(*Upload)(nil),              // 12: strandline.wire.Upload
+	(*Summons)(nil),             // 13: strandline.wire.Summons
+	(*Submit)(nil),              // 14: strandline.wire.Submit
+	(*Transaction)(nil),         // 15: strandline.wire.Transaction
+	(*Question)(nil),            // 16: strandline.wire.Question
+	(*KeyOutcome)(nil),          // 17: strandline.wire.KeyOutcome
+	(*Verdicts)(nil),            // 18: strandline.wire.Verdicts
+	(*Verdict)(nil),             // 19: strandline.wire.Verdict
+	(*Synced)(nil),              // 20: strandline.wire.Synced
+	(*Early)(nil),               // 21: strandline.wire.Early
+	(*AskSynced)(nil),           // 22: strandline.wire.AskSynced
+	(*Check)(nil),               // 23: strandline.wire.Check
+	(*TransactionId)(nil),       // 24: strandline.wire.TransactionId
+	(*Follow)(nil),              // 25: strandline.wire.Follow
+	(*Feed)(nil),                // 26: strandline.wire.Feed
+	(*Entry)(nil),               // 27: strandline.wire.Entry
+	(*Peer)(nil),                // 28: strandline.wire.Peer
+	(*Challenge)(nil),           // 29: strandline.wire.Challenge
+	(*Vitals)(nil),              // 30: strandline.wire.Vitals
+	(*Stamp)(nil),               // 31: strandline.wire.Stamp
+	(*StaleDisk)(nil),           // 32: strandline.wire.StaleDisk
+	(*Claim)(nil),               // 33: strandline.wire.Claim
+	(*Call)(nil),                // 34: strandline.wire.Call
+	(*FindStrands)(nil),         // 35: strandline.wire.FindStrands
+	(*FoundStrands)(nil),        // 36: strandline.wire.FoundStrands
+	(*Live)(nil),                // 37: strandline.wire.Live
+	(*Cancel)(nil),              // 38: strandline.wire.Cancel
+	(*ResultsAt)(nil),           // 39: strandline.wire.ResultsAt
+	(*Outline)(nil),             // 40: strandline.wire.Outline
+	(*Step)(nil),                // 41: strandline.wire.Step
+	(*LogAfter)(nil),            // 42: strandline.wire.LogAfter
+	(*Enlist)(nil),              // 43: strandline.wire.Enlist
+	(*Reply)(nil),               // 44: strandline.wire.Reply
+	(*Unknown)(nil),             // 45: strandline.wire.Unknown
+	(*Ticket)(nil),              // 46: strandline.wire.Ticket
+	(*Whereabouts)(nil),         // 47: strandline.wire.Whereabouts
+	(*Tip)(nil),                 // 48: strandline.wire.Tip
+	(*FoundStrands_Strand)(nil), // 49: strandline.wire.FoundStrands.Strand
 }
 var file_strandline_wire_messages_proto_depIdxs = []int32{
 	9,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
@@ -5854,13 +6068,13 @@ var file_strandline_wire_messages_proto_depIdxs = []int32{
 	26, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
 	28, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
 	34, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	42, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	43, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	44, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	44, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	45, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	46, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
 	32, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	13, // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	12, // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
-	36, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
+	38, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
 	30, // 16: strandline.wire.Envelope.vitals:type_name -> strandline.wire.Vitals
 	20, // 17: strandline.wire.Envelope.synced:type_name -> strandline.wire.Synced
 	10, // 18: strandline.wire.Envelope.busy:type_name -> strandline.wire.Busy
@@ -5895,27 +6109,29 @@ var file_strandline_wire_messages_proto_depIdxs = []int32{
 	29, // 47: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
 	33, // 48: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
 	31, // 49: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	41, // 50: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	39, // 51: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	38, // 52: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	40, // 53: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	40, // 54: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	37, // 55: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
-	8,  // 56: strandline.wire.Call.warrant:type_name -> strandline.wire.Signature
-	33, // 57: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
-	31, // 58: strandline.wire.Call.stamp:type_name -> strandline.wire.Stamp
-	35, // 59: strandline.wire.Call.live:type_name -> strandline.wire.Live
-	8,  // 60: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	5,  // 61: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	5,  // 62: strandline.wire.Reply.next_failed:type_name -> strandline.wire.Failure
-	7,  // 63: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	7,  // 64: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	46, // 65: strandline.wire.Whereabouts.tips:type_name -> strandline.wire.Tip
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	43, // 50: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	41, // 51: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	40, // 52: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	42, // 53: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	42, // 54: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	39, // 55: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
+	35, // 56: strandline.wire.Call.find_strands:type_name -> strandline.wire.FindStrands
+	8,  // 57: strandline.wire.Call.warrant:type_name -> strandline.wire.Signature
+	33, // 58: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
+	31, // 59: strandline.wire.Call.stamp:type_name -> strandline.wire.Stamp
+	37, // 60: strandline.wire.Call.live:type_name -> strandline.wire.Live
+	49, // 61: strandline.wire.FoundStrands.strands:type_name -> strandline.wire.FoundStrands.Strand
+	8,  // 62: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	5,  // 63: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	5,  // 64: strandline.wire.Reply.next_failed:type_name -> strandline.wire.Failure
+	7,  // 65: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	7,  // 66: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	48, // 67: strandline.wire.Whereabouts.tips:type_name -> strandline.wire.Tip
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_strandline_wire_messages_proto_init() }
@@ -5966,6 +6182,7 @@ func file_strandline_wire_messages_proto_init() {
 		(*Call_PoolTable)(nil),
 		(*Call_SharedStrands)(nil),
 		(*Call_PoolWaits)(nil),
+		(*Call_FindStrands)(nil),
 		(*Call_Slow)(nil),
 	}
 	type x struct{}
@@ -5974,7 +6191,7 @@ func file_strandline_wire_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_wire_messages_proto_rawDesc), len(file_strandline_wire_messages_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   43,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -769,6 +769,8 @@ type Membership struct {
 	OutlineHistory uint64 `protobuf:"varint,53,opt,name=outline_history,json=outlineHistory,proto3" json:"outline_history,omitempty"`
 	// The id of the recovery key by which the device joins, until the device that made that has been removed.
 	Replacing string `protobuf:"bytes,70,opt,name=replacing,proto3" json:"replacing,omitempty"`
+	// The id of the last key for all its strands that the device has enrolled here, or been refused. It offers each once.
+	OfferedKey string `protobuf:"bytes,380,opt,name=offered_key,json=offeredKey,proto3" json:"offered_key,omitempty"`
 	// How much of the unfinished copy has come over metered networks. After a crash it is rounded up.
 	MeteredBytes int64 `protobuf:"varint,90,opt,name=metered_bytes,json=meteredBytes,proto3" json:"metered_bytes,omitempty"`
 	// The devices with idle live queries that this voter has promised to tell of each new term.
@@ -1139,6 +1141,13 @@ func (x *Membership) GetOutlineHistory() uint64 {
 func (x *Membership) GetReplacing() string {
 	if x != nil {
 		return x.Replacing
+	}
+	return ""
+}
+
+func (x *Membership) GetOfferedKey() string {
+	if x != nil {
+		return x.OfferedKey
 	}
 	return ""
 }
@@ -1860,7 +1869,7 @@ const file_strandline_wire_records_proto_rawDesc = "" +
 	"\x06leader\x18\x01 \x01(\fR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x0e\n" +
-	"\x02at\x18\x04 \x01(\x03R\x02at\"\xef\r\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\"\x91\x0e\n" +
 	"\n" +
 	"Membership\x12=\n" +
 	"\vleader_hint\x18\xd2\x01 \x01(\v2\x1b.strandline.wire.LeaderHintR\n" +
@@ -1921,7 +1930,9 @@ const file_strandline_wire_records_proto_rawDesc = "" +
 	"erase_copy\x183 \x01(\bR\teraseCopy\x12\x18\n" +
 	"\aoutline\x184 \x01(\fR\aoutline\x12'\n" +
 	"\x0foutline_history\x185 \x01(\x04R\x0eoutlineHistory\x12\x1c\n" +
-	"\treplacing\x18F \x01(\tR\treplacing\x12#\n" +
+	"\treplacing\x18F \x01(\tR\treplacing\x12 \n" +
+	"\voffered_key\x18\xfc\x02 \x01(\tR\n" +
+	"offeredKey\x12#\n" +
 	"\rmetered_bytes\x18Z \x01(\x03R\fmeteredBytes\x12\x1a\n" +
 	"\bwatchers\x18[ \x03(\fR\bwatchers\"\x99\x02\n" +
 	"\x06Notice\x120\n" +

@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -24,10 +25,14 @@ var errUnwelcome = failure.New(failure.InviteInvalid, "the recovery went on from
 // ServeWouldAdmit fails with invite_invalid if a history has neither heard of a device, nor has an open invitation with an id.
 // If it has only removed the device, the reply has the position of that. Strangers ask, so it makes no fresh read.
 func (a *Arbiter) ServeWouldAdmit(d ids.Device, invitation string, history uint64) (*wire.Reply, error) {
+	hasKey := func(r *roster.Roster) bool {
+		key, _ := r.FindKey(invite.PersonalID(a.Strand, invitation))
+		return key.GetCheck() != nil
+	}
 	switch s := a.State(); {
 	case !s.Usable || s.History != history:
 		return nil, failure.New(failure.CatchingUp, "this device holds no copy of that history")
-	case s.Roster.Admits(d), slices.ContainsFunc(s.Roster.Invitations, func(v roster.Invitation) bool { return v.ID == invitation }):
+	case s.Roster.Admits(d), slices.ContainsFunc(s.Roster.Invitations, func(v roster.Invitation) bool { return v.ID == invitation }), hasKey(s.Roster):
 		return new(wire.Reply), nil
 	case s.Roster.HasRemoved(d):
 		return &wire.Reply{Position: s.Roster.Devices.Get(d).Since}, nil

@@ -31,6 +31,7 @@ type steward struct {
 	histories *histories
 	usher     *usher
 	readmit   func()
+	offerKey  func()
 
 	// running says which tasks are being performed.
 	running     [role.Tasks]atomic.Bool
@@ -69,6 +70,7 @@ func (s *steward) adjust() {
 	}
 	s.MendArchiveSoon()
 	s.EraseArchiveSoon()
+	s.offerKey()
 	if s.owesAlias() {
 		s.Chore(&s.aliasing, s.recordAlias)
 	}

@@ -13,17 +13,20 @@ type Facts interface {
 	HasLoneHost() bool
 	LacksUnseated() bool
 	KeepsHistory() bool
+	MayHaveKey(id string) bool
 }
 
 // Summary is the [Facts] of a strand that is not open. The zero value is that of one of which nothing is known.
 type Summary struct {
 	guest                                                 *pool.Guest
 	hosted, orphaned, hasLoneHost, unseated, lacksHistory bool
+	// keyTags has the start of each personal key's id.
+	keyTags string
 }
 
 // Summarize returns the strand's facts as they stand. To stay small, its guest bars only hosts.
 func (s *Strand) Summarize() *Summary {
-	summary := &Summary{nil, s.Hosted(), s.Orphaned(), s.HasLoneHost(), s.LacksUnseated(), !s.KeepsHistory()}
+	summary := &Summary{nil, s.Hosted(), s.Orphaned(), s.HasLoneHost(), s.LacksUnseated(), !s.KeepsHistory(), s.keyTags()}
 	if g := s.asGuest(func(d roster.Device) bool { return d.Host }); g.ID == s.ID() {
 		summary.guest = &g
 	}

@@ -57,7 +57,9 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 	warn(!isHost && s.local.Device.Now().Sub(restored) < SalvageNotice && s.local.Device.Now().Sub(salvaged) >= SalvageNotice,
 		"this device's folder was found restored, copied or emptied on %s. If that took it back in time, writes that were queued "+
 			"in between, and are not in the outbox now, may never have been sent", restored.Format(time.DateOnly))
-	warn(m.GetReplacing() != "" && m.GetJoinedAt() != 0 && !m.GetRemoved(), "this device has joined with a recovery key, but the lost one may still be an admin. It is removed once the strand can commit that")
+	warn(m.GetReplacing() != "" && m.GetJoinedAt() != 0 && !m.GetRemoved(), "this device has joined with a recovery key, but the lost one may still be a member. It is removed once the strand can commit that")
+	keyWarning := s.keyWarning()
+	warn(keyWarning != "", "%s", keyWarning)
 	if cause := s.submitter.Outbox.Refusal(); cause != nil {
 		warn(true, "the oldest queued write keeps being refused, and later ones wait behind it: %v. It is tried again until it commits, expires or is cancelled", cause)
 	}

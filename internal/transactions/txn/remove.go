@@ -14,33 +14,37 @@ import (
 )
 
 // Remove removes a member or device by way of submit, and returns the position. One that votes first loses its storage.
-func Remove(ctx context.Context, who string, submit func(Request) (Receipt, error)) (uint64, error) {
-	position, begun, err := unseatAndRemove(ctx, who, submit)
+func Remove(ctx context.Context, who string, keepKeys bool, submit func(Request) (Receipt, error)) (Receipt, error) {
+	op := roster.Remove(who)
+	if keepKeys {
+		op = roster.KeepingKeys(op)
+	}
+	receipt, begun, err := unseatAndRemove(ctx, who, op, submit)
 	if err != nil && begun {
 		err = failure.Unfinished(err, "the removal has begun, and is not finished: %v. Its storage may have been taken away, "+
 			"and then it stops voting once the others can take over. Repeat the removal to finish it, or grant storage to undo it", err)
 	}
-	return position, err
+	return receipt, err
 }
 
 // unseatAndRemove takes two commits if who votes. begun says that the first may have been made.
-func unseatAndRemove(ctx context.Context, who string, submit func(Request) (Receipt, error)) (_ uint64, begun bool, _ error) {
+func unseatAndRemove(ctx context.Context, who string, op []byte, submit func(Request) (Receipt, error)) (_ Receipt, begun bool, _ error) {
 	began, unseated := time.Now(), false
 	for attempt := 1; ; attempt++ {
-		receipt, err := submit(Request{Op: roster.Remove(who)})
+		receipt, err := submit(Request{Op: op})
 		if !errors.Is(err, failure.Overloaded) {
-			return receipt.Position, begun && !errors.Is(err, failure.UnknownOutcome), err
+			return receipt, begun && !errors.Is(err, failure.UnknownOutcome), err
 		}
 		if !unseated {
 			verdict, refusal := submit(Request{Op: roster.Unseat(who), Harmless: true})
 			unseated, err = refusal == nil, cmp.Or(refusal, err)
 			if begun = unseated || Unanswered(ctx, verdict, refusal); !errors.Is(err, failure.Overloaded) {
-				return 0, begun, err
+				return Receipt{}, begun, err
 			}
 		}
 		// Another pause and attempt must fit in the time of a call.
 		if time.Since(began) > timing.Call-2*timing.Answer || !task.Retry(ctx, attempt, 10*time.Millisecond, time.Second) {
-			return 0, begun, err
+			return Receipt{}, begun, err
 		}
 	}
 }

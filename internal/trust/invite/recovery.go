@@ -14,7 +14,8 @@ import (
 )
 
 // RecoveryKey is a secret that is short enough to copy by hand. With its strand's address it makes a [Link].
-// It is random bytes, then the start of the strand's id, then a checksum of those.
+// It is random bytes, then the start of the strand's id, then a checksum of those. A key for all of a device's strands
+// has more random bytes in place of the id, and its checksum is inverted.
 type RecoveryKey [secretBytes + strandBytes + checkBytes]byte
 
 const (
@@ -29,6 +30,18 @@ func NewRecoveryKey(strand ids.Strand) (k RecoveryKey) {
 	copy(k[secretBytes:], strand[:strandBytes])
 	binary.BigEndian.PutUint16(k[secretBytes+strandBytes:], k.checksum())
 	return k
+}
+
+// NewKeyForAll returns a random key that belongs to no one strand.
+func NewKeyForAll() (k RecoveryKey) {
+	rand.Read(k[:secretBytes+strandBytes])
+	binary.BigEndian.PutUint16(k[secretBytes+strandBytes:], ^k.checksum())
+	return k
+}
+
+// ForAll reports whether k comes from [NewKeyForAll].
+func (k RecoveryKey) ForAll() bool {
+	return binary.BigEndian.Uint16(k[secretBytes+strandBytes:]) == ^k.checksum()
 }
 
 func (k RecoveryKey) checksum() uint16 {
@@ -51,7 +64,7 @@ func ParseRecoveryKey(text string) (k RecoveryKey, err error) {
 		return k, invalid("a recovery key has %d characters, from A to Z and 2 to 7, and this has %d of those", want, len(code))
 	}
 	_, err = ids.Encoding.Decode(k[:], []byte(code))
-	if err != nil || binary.BigEndian.Uint16(k[secretBytes+strandBytes:]) != k.checksum() {
+	if err != nil || binary.BigEndian.Uint16(k[secretBytes+strandBytes:]) != k.checksum() && !k.ForAll() {
 		return RecoveryKey{}, invalid("the recovery key has a mistake in it: check each character")
 	}
 	return k, nil
@@ -59,7 +72,10 @@ func ParseRecoveryKey(text string) (k RecoveryKey, err error) {
 
 // Private returns the key that signs for k in a strand.
 func (k RecoveryKey) Private(strand ids.Strand) (ed25519.PrivateKey, error) {
-	if !bytes.HasPrefix(k[secretBytes:], strand[:strandBytes]) {
+	if k.ForAll() {
+		seed := sha256.Sum256(slices.Concat([]byte("strandline key for all strands\x00"), k[:secretBytes+strandBytes]))
+		return ed25519.NewKeyFromSeed(seed[:]), nil
+	} else if !bytes.HasPrefix(k[secretBytes:], strand[:strandBytes]) {
 		return nil, invalid("the recovery key belongs to another strand")
 	}
 	seed := sha256.Sum256(slices.Concat([]byte("strandline recovery key\x00"), strand[:], k[:secretBytes]))

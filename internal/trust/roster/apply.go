@@ -57,6 +57,8 @@ type change struct {
 	*Roster
 	db      programs.System
 	touched []string
+	// narrowed says that a redemption has taken a device away.
+	narrowed bool
 	// member and holds are the actor's authority.
 	member string
 	holds  caps.Set
@@ -83,7 +85,7 @@ func (r *Roster) Apply(s programs.System, ctx Context, op []byte) (o Outcome, er
 	if o.Result, err = c.apply(m); err != nil {
 		return o, err
 	}
-	o.Touched, o.OnlyAdds = slices.Compact(c.touched), m.GetInvite() != nil || m.GetRedeem() != nil || m.GetNameDevice() != nil || m.GetSetAlias() != ""
+	o.Touched, o.OnlyAdds = slices.Compact(c.touched), m.GetInvite() != nil || m.GetRedeem() != nil && !c.narrowed || m.GetEnrolKey() != nil || m.GetNameDevice() != nil || m.GetSetAlias() != ""
 	if o.Roster, err = r.Refresh(s, o.Touched); err != nil {
 		return o, err
 	}
@@ -129,7 +131,7 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 	case *rosterpb.Op_DropCopy:
 		return nil, c.dropCopy()
 	case *rosterpb.Op_Remove:
-		return nil, c.remove(op.Remove)
+		return c.remove(op.Remove, m.GetKeepsKeys())
 	case *rosterpb.Op_AddRelay, *rosterpb.Op_RemoveRelay, *rosterpb.Op_ReplaceRelay:
 		return nil, c.changeRelays(m)
 	case *rosterpb.Op_TakeSeat:
@@ -165,6 +167,8 @@ func (c *change) applySetting(m *rosterpb.Op) error {
 		return c.setMigrationKey(op.MigrationKey)
 	case *rosterpb.Op_KeepChangelogNs:
 		return c.keepChangelog(time.Duration(op.KeepChangelogNs))
+	case *rosterpb.Op_EnrolKey:
+		return c.enrolKey(op.EnrolKey)
 	case *rosterpb.Op_PushAddress:
 		return c.setPushAddress(op.PushAddress)
 	case *rosterpb.Op_KeyLifetimeMs:

@@ -18,10 +18,10 @@ import (
 // wait on its own vote. So the choice takes its storage and lists it as leaving, and the history takes nothing but changes
 // of storage and removals until another voter has finished the job. The leaver thus sees no write from after the choice.
 
-var errLeaving = failure.New(failure.Overloaded, "the strand takes no writes until the storage devices that an admin has removed, in choosing this history, "+
+var errLeaving = failure.New(failure.Overloaded, "the strand takes no writes until the storage devices that were removed by a choice of history, or by a recovery key, "+
 	"have lost their seats. That needs a majority of its other storage devices, so remove any that are dead. If all are, first grant storage to another device")
 
-// Leaving returns the ids of the members and devices that a choice has yet to finish removing. r may be nil.
+// Leaving returns the ids of the members and devices that a choice or a personal key has yet to finish removing. r may be nil.
 func (r *Roster) Leaving() []string {
 	if r == nil {
 		return nil
@@ -103,7 +103,7 @@ func (c *change) removeByChoice(choice *wire.Choice) error {
 	}
 	leaving := slices.Clone(c.Leaving())
 	for _, t := range targets {
-		if err := cmp.Or(c.release(t), c.cancelInvitations(t)); err != nil { // with a recovery key, a leaver could still close the history
+		if err := cmp.Or(c.release(t), c.cancelInvitations(t), c.endKeysOf(t)); err != nil { // with a recovery key, a leaver could still close the history
 			return err
 		} else if slices.ContainsFunc(voters, t.has) {
 			leaving = append(leaving, t.id())

@@ -37,7 +37,7 @@ var errConfinedStorage = failure.New(failure.Invalid, "a storage device holds th
 func confinedMay(m *rosterpb.Op) bool {
 	switch m.GetChange().(type) {
 	case *rosterpb.Op_Invite, *rosterpb.Op_Revoke, *rosterpb.Op_Remove, *rosterpb.Op_Unseat, *rosterpb.Op_DropCopy, *rosterpb.Op_KeepCopy,
-		*rosterpb.Op_NameDevice, *rosterpb.Op_SetAlias, *rosterpb.Op_PushAddress:
+		*rosterpb.Op_NameDevice, *rosterpb.Op_SetAlias, *rosterpb.Op_PushAddress, *rosterpb.Op_EnrolKey:
 		return true
 	default:
 		return false

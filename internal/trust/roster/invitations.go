@@ -45,6 +45,11 @@ func (c *change) invite(m *rosterpb.Invite) ([]byte, error) {
 	if err := c.closeWhere(stateCancelled, replaces); err != nil {
 		return nil, err
 	}
+	if v.Kind == Recovery {
+		if err := c.endKeys(func(d Device, k *PersonalKey) bool { return d.ID == c.Actor && !k.ForAll }); err != nil {
+			return nil, err
+		}
+	}
 	if err := c.write(`INSERT INTO strand_invitations VALUES (?, ?, ?, nullif(?, ''), nullif(?, ''), ?, ?, ?, ?, ?, NULL)`,
 		v.ID, string(v.Kind), v.Caps.String(), v.Name, v.Member, v.Issuer, v.IssuerDevice.String(),
 		c.Now.Unix(), v.Expires.Unix(), stateOpen); err != nil {
@@ -140,7 +145,7 @@ func (r *Roster) mayIssue(v Invitation) error {
 	case holds.Has(caps.Admin): // An admin without storage could grant itself that.
 		return nil
 	case v.Kind == Recovery:
-		return need(holds, caps.Admin, "making a recovery key")
+		return need(holds, caps.Admin, "making a key that can recover the strand")
 	case v.Kind == NewHost:
 		return need(holds, caps.Admin, "adding a host")
 	case v.Kind == NewDevice && v.Member != member:
@@ -201,6 +206,8 @@ func (c *change) revoke(id string) error {
 			}
 		}
 		return c.close(id, stateCancelled)
+	} else if key, maker := c.FindKey(id); key != nil { // second, since a key's maker chooses its id
+		return c.revokeKey(id, maker)
 	}
 	switch state, _, err := c.fate(id); {
 	case err != nil:
@@ -225,6 +232,9 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 	}
 	v, open := c.open(invite.IDOf(m.Key))
 	if !open || v.Secret != invite.SecretOf(m.Key) {
+		if key, lost := c.FindKey(invite.PersonalID(c.Strand, invite.IDOf(m.Key))); key != nil {
+			return c.replaceLost(m, key, lost)
+		}
 		return "", c.whyClosed(invite.IDOf(m.Key))
 	}
 	if err := c.mayRedeem(v); err != nil {
@@ -259,9 +269,8 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 	}
 	// A voter's replacement votes too, or the strand would be left one short.
 	storage := v.Caps.Has(caps.Storage) || v.Kind == Recovery && c.Devices.Get(v.IssuerDevice).Storage
-	if v.Kind == Recovery && v.IssuerDevice == c.defaultStorage {
-		c.defaultStorage = c.Actor
-		if err := c.saveSettings(c.db); err != nil {
+	if v.Kind == Recovery {
+		if err := c.replaceAdmin(c.Devices.Get(v.IssuerDevice)); err != nil {
 			return "", err
 		}
 	}
@@ -277,6 +286,14 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 		return "", err
 	}
 	return redemption(member, "", c.admitsConfined(v)), c.write(`UPDATE strand_invitations SET member = ?2, device = ?3 WHERE id = ?1`, v.ID, member, c.Actor.String())
+}
+
+// replaceAdmin ends the device that made a recovery key. A voter is left to its successor, which may first have to take over from it.
+func (c *change) replaceAdmin(lost Device) error {
+	if err := cmp.Or(c.handOn(lost.ID), c.endKeysOf(Target{lost.Member, lost.ID})); err != nil || lost.Storage || c.Seated(lost.ID) {
+		return err
+	}
+	return c.supplant(lost, Device{})
 }
 
 var errExpired = failure.New(failure.InviteExpired, "the invitation has expired: ask for a new one")
@@ -297,10 +314,17 @@ func (c *change) mayRedeem(v Invitation) error {
 		return failure.New(failure.Removed, "this device was removed from the strand after the invitation was made: ask for a new one")
 	case c.admitsConfined(v) && v.Caps.Has(caps.Storage): // it has lost read since
 		return errConfinedStorage
-	case c.Confines && c.LevelOf(c.Actor) != level.None && c.LevelOf(c.Actor) < level.Ledger:
-		return c.Readable(c.LevelOf(c.Actor))
+	case c.checkJoinersLevel() != nil:
+		return c.checkJoinersLevel()
 	case c.mayIssue(v) != nil:
 		return failure.New(failure.InviteInvalid, "whoever made the invitation may no longer grant what it gives: ask for a new one")
+	}
+	return nil
+}
+
+func (c *change) checkJoinersLevel() error {
+	if c.Confines && c.LevelOf(c.Actor) != level.None && c.LevelOf(c.Actor) < level.Ledger {
+		return c.Readable(c.LevelOf(c.Actor))
 	}
 	return nil
 }

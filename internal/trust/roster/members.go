@@ -130,6 +130,11 @@ func (c *change) roomForDevice(v Invitation, member string) error {
 
 // admitDevice adds a device, or brings back one that was removed.
 func (c *change) admitDevice(d Device) error {
+	if was := c.Devices.Get(d.ID); len(was.Keys) > 0 && was.Member != d.Member { // a key must not follow its device to another member
+		if err := c.setKeys(d.ID, nil); err != nil {
+			return err
+		}
+	}
 	if err := c.write(`INSERT INTO strand_devices VALUES (?1, ?2, ?3, ?4, nullif(?5, ''), ?6, NULL)
 		ON CONFLICT DO UPDATE SET member = ?2, storage = ?3, host = ?4, added_by = ?5, joined_at = ?6, removed_at = NULL`,
 		d.ID.String(), d.Member, d.Storage, d.Host, d.AddedBy, c.Now.Unix()); err != nil {
@@ -254,18 +259,23 @@ func (c *change) unseat(who string) error {
 	return c.dropStorage(t)
 }
 
-func (c *change) remove(who string) error {
+func (c *change) remove(who string, keepsKeys bool) (result []byte, err error) {
 	t, err := c.removable(who)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := c.release(t); err != nil || c.gone(t) {
-		return err
+	if keepsKeys && !t.Device.IsZero() {
+		result, err = keysLeftBy(c.Devices.Get(t.Device))
+	} else {
+		err = cmp.Or(c.notReplaced(c.Devices.Get(t.Device), ""), c.endKeysOf(t))
+	}
+	if err := cmp.Or(err, c.release(t)); err != nil || c.gone(t) {
+		return result, err
 	}
 	if err := c.expel(t); err != nil {
-		return err
+		return nil, err
 	}
-	return c.setLeaving(c.Leaving())
+	return result, c.setLeaving(c.Leaving())
 }
 
 func (c *change) expel(t Target) error {

@@ -69,9 +69,12 @@ func (r *Roster) outline(reader ids.Device, whole bool, candidates iter.Seq[Devi
 	var listed []string
 	own := r.Devices.Get(reader).Member
 	for d := range candidates {
-		if whole || d.ID == reader || !d.Removed && d.Member == own || r.isInEveryOutline(d) {
+		if whole || d.ID == reader || (!d.Removed || len(d.Keys) > 0) && d.Member == own || r.isInEveryOutline(d) {
 			if d.Consent, d.Endorsement = nil, nil; d.ID != reader {
 				d.Alias = ""
+			}
+			if !whole && d.Member != own {
+				d.Keys = nil
 			}
 			if confined {
 				d.AddedBy = ""

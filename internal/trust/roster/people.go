@@ -101,7 +101,7 @@ func (t *Devices) Put(d Device) {
 	for _, text := range [...]string{d.Member, d.Name, d.AddedBy, d.Alias} {
 		row = appendField(row, text)
 	}
-	t.rows.put(string(d.ID[:]), appendField(appendField(row, d.Consent), d.Endorsement))
+	t.rows.put(string(d.ID[:]), appendField(appendField(appendField(row, d.Consent), d.Endorsement), d.Keys))
 }
 
 func (t *Devices) update(id ids.Device, change func(*Device)) {
@@ -129,7 +129,7 @@ func (d *Device) unpack(row fields) {
 	d.Seat, d.Since, d.LogFrom = row.number(), row.number(), row.number()
 	d.Drops, d.era, d.Joined = int64(row.number()), int64(row.number()), time.Unix(int64(row.number()), 0).UTC()
 	d.Member, d.Name, d.AddedBy, d.Alias = row.text(), row.text(), row.text(), row.text()
-	d.Consent, d.Endorsement = row.bytes(), row.bytes()
+	d.Consent, d.Endorsement, d.Keys = row.bytes(), row.bytes(), row.bytes()
 }
 
 func packFlags(flags ...bool) (packed uint64) {

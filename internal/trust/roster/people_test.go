@@ -18,7 +18,7 @@ import (
 
 func TestPackingKeepsEveryField(t *testing.T) {
 	m := Member{"m", "Ada", caps.MustParse("write,insert:pay"), "treasurer", true}
-	d := Device{ids.Device{1}, "m", "phone", true, 1 << 63, true, true, true, 2, "founder", time.Unix(3, 0).UTC(), "alias", []byte{4}, []byte{5}, 6, 7, -8}
+	d := Device{ids.Device{1}, "m", "phone", true, 1 << 63, true, true, true, 2, "founder", time.Unix(3, 0).UTC(), "alias", []byte{4}, []byte{5}, []byte{9}, 6, 7, -8}
 	want := []Device{d, {ID: ids.Device{2}, Host: true}}
 	if got := slices.Collect(DevicesFrom(want[1], want[0]).All()); !reflect.DeepEqual(got, want) {
 		t.Errorf("%+v came back as %+v", want, got)

@@ -124,5 +124,5 @@ func (n *Renewal) clear(c *change) error {
 	if needsKey && !c.MayRecover(n.Authority) && c.keepsAnAdmin(Target{}) != nil {
 		return failure.New(failure.Forbidden, "the strand was not recovered, since it would be left with no admin")
 	}
-	return c.closeWhere(stateCancelled, func(v Invitation) bool { return !needsKey || v.Secret != secret })
+	return cmp.Or(c.endKeys(func(Device, *PersonalKey) bool { return true }), c.closeWhere(stateCancelled, func(v Invitation) bool { return !needsKey || v.Secret != secret }))
 }

@@ -69,6 +69,8 @@ type Roster struct {
 	listsRoles bool
 	// listsPush says that the table of push addresses exists.
 	listsPush bool
+	// listsPersonalKeys says that their table exists.
+	listsPersonalKeys bool
 	// promoted holds a log index from just before a grant last made a member an admin. Earlier releases recorded none.
 	promoted map[string]uint64
 	// joinedAt holds the positions at which members joined whose devices no longer say. Only the changelog needs it.
@@ -109,6 +111,8 @@ type Device struct {
 	Consent []byte
 	// Endorsement is its signature on the last recovery before it took its seat, by which it can believe that again.
 	Endorsement []byte
+	// Keys is its [Device.PersonalKeys], encoded.
+	Keys []byte `json:",omitempty"`
 	// Since is the position at which it joined or, if Removed, at which it was removed.
 	Since uint64
 	// LogFrom is the log index when it joined. Entries up to there may hold rows that were deleted before it came.

@@ -112,6 +112,9 @@ func (r *Roster) complete(s programs.System, read func(table) error) (*Roster, e
 	if r.hasAliases {
 		err = cmp.Or(err, read(aliasesTable))
 	}
+	if r.listsPersonalKeys {
+		err = cmp.Or(err, read(personalKeysTable))
+	}
 	if err == nil && len(r.DiscoveryKeys) == 0 {
 		err = errors.New("the strand has no settings")
 	}
@@ -153,7 +156,7 @@ func (r *Roster) addSettings(w *row) {
 	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
 	r.loadRoles(&s, w)
 	r.Migrations.load(&s)
-	r.listsPush, r.Confines = s.ListsPush, s.Confines
+	r.listsPush, r.Confines, r.listsPersonalKeys = s.ListsPush, s.Confines, s.ListsPersonalKeys
 	r.Changelog = Changelog{time.Duration(s.KeepChangelogNs), s.ChangelogFrom, s.ChangelogBeganMs, s.ChangelogErasedMs}
 	r.joinedAt = s.JoinedAt
 	for _, k := range s.DiscoveryKeys {
@@ -215,7 +218,7 @@ func (r *Roster) saveSettings(s programs.System) error {
 	m.Forgettings, m.ForgetsKeys = r.Forgettings.encode(), r.ForgetsKeys
 	r.saveRoles(m)
 	r.Migrations.save(m)
-	m.ListsPush, m.Confines = r.listsPush, r.Confines
+	m.ListsPush, m.Confines, m.ListsPersonalKeys = r.listsPush, r.Confines, r.listsPersonalKeys
 	m.KeepChangelogNs, m.ChangelogFrom = int64(r.Changelog.Keep), r.Changelog.From
 	m.ChangelogBeganMs, m.ChangelogErasedMs, m.JoinedAt = r.Changelog.BeganMs, r.Changelog.ErasedMs, r.joinedAt
 	for i := range r.DiscoveryKeys {

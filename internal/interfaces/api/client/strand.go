@@ -5,6 +5,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
@@ -107,6 +108,21 @@ func (s *Strand) Grant(ctx context.Context, who, can string) (strandline.Positio
 // Remove removes a member or device.
 func (s *Strand) Remove(ctx context.Context, who string) (strandline.Position, error) {
 	return s.commit(ctx, http.MethodDelete, "/members/"+url.PathEscape(who), nil)
+}
+
+// RemoveWith is [Strand.Remove], which also says which recovery keys are left.
+func (s *Strand) RemoveWith(ctx context.Context, who string, o strandline.RemoveOptions) (strandline.Removal, error) {
+	return call[strandline.Removal](ctx, s.client, http.MethodDelete, s.path+"/members/"+url.PathEscape(who)+"?revoke_keys="+strconv.FormatBool(o.RevokeKeys), nil)
+}
+
+// CommitRecoveryKey makes a draft the key for all of the node's strands.
+func (c *Client) CommitRecoveryKey(ctx context.Context, draft string) (strandline.KeyForAll, error) {
+	return call[strandline.KeyForAll](ctx, c, http.MethodPost, "/v1/recovery-key", jsonapi.DraftKey{Key: draft})
+}
+
+// JoinAll puts the node's device in a lost one's place, in each of its strands on a pool.
+func (c *Client) JoinAll(ctx context.Context, pool string, o strandline.JoinOptions) (jsonapi.Outcomes, error) {
+	return call[jsonapi.Outcomes](ctx, c, http.MethodPost, "/v1/join-all", jsonapi.JoinAll{Pool: pool, JoinOptions: o})
 }
 
 // NameDevice names a device.

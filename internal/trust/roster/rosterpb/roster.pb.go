@@ -55,9 +55,11 @@ type Op struct {
 	//	*Op_Report
 	//	*Op_Drain
 	//	*Op_SetPool
+	//	*Op_EnrolKey
 	//	*Op_Dismiss
 	Change         isOp_Change `protobuf_oneof:"change"`
 	Endorsement    []byte      `protobuf:"bytes,11,opt,name=endorsement,proto3" json:"endorsement,omitempty"`                              // with take_seat: the device's signature on the last recovery's council, if there is one
+	KeepsKeys      bool        `protobuf:"varint,181,opt,name=keeps_keys,json=keepsKeys,proto3" json:"keeps_keys,omitempty"`               // with the removal of a device: its personal keys stay open
 	RelaysChecked  []byte      `protobuf:"bytes,110,opt,name=relays_checked,json=relaysChecked,proto3" json:"relays_checked,omitempty"`    // with a change of relays: the digest of the list on which its sender has checked it
 	StorageChecked []byte      `protobuf:"bytes,111,opt,name=storage_checked,json=storageChecked,proto3" json:"storage_checked,omitempty"` // with a change that takes storage away: the digest of the storage devices whose archives its sender has checked
 	unknownFields  protoimpl.UnknownFields
@@ -369,6 +371,15 @@ func (x *Op) GetSetPool() *Pooled {
 	return nil
 }
 
+func (x *Op) GetEnrolKey() *PersonalKey {
+	if x != nil {
+		if x, ok := x.Change.(*Op_EnrolKey); ok {
+			return x.EnrolKey
+		}
+	}
+	return nil
+}
+
 func (x *Op) GetDismiss() []byte {
 	if x != nil {
 		if x, ok := x.Change.(*Op_Dismiss); ok {
@@ -383,6 +394,13 @@ func (x *Op) GetEndorsement() []byte {
 		return x.Endorsement
 	}
 	return nil
+}
+
+func (x *Op) GetKeepsKeys() bool {
+	if x != nil {
+		return x.KeepsKeys
+	}
+	return false
 }
 
 func (x *Op) GetRelaysChecked() []byte {
@@ -519,6 +537,10 @@ type Op_SetPool struct {
 	SetPool *Pooled `protobuf:"bytes,94,opt,name=set_pool,json=setPool,proto3,oneof"`
 }
 
+type Op_EnrolKey struct {
+	EnrolKey *PersonalKey `protobuf:"bytes,180,opt,name=enrol_key,json=enrolKey,proto3,oneof"` // for the actor
+}
+
 type Op_Dismiss struct {
 	Dismiss []byte `protobuf:"bytes,95,opt,name=dismiss,proto3,oneof"` // a host that the strand's pool takes away
 }
@@ -580,6 +602,8 @@ func (*Op_Report) isOp_Change() {}
 func (*Op_Drain) isOp_Change() {}
 
 func (*Op_SetPool) isOp_Change() {}
+
+func (*Op_EnrolKey) isOp_Change() {}
 
 func (*Op_Dismiss) isOp_Change() {}
 
@@ -767,6 +791,128 @@ func (x *Redeem) GetWantsName() bool {
 	return false
 }
 
+// PersonalKey can put another device in the place of the one that made it.
+type PersonalKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Check         []byte                 `protobuf:"bytes,2,opt,name=check,proto3" json:"check,omitempty"`                  // empty once it has ended
+	ForAll        bool                   `protobuf:"varint,3,opt,name=for_all,json=forAll,proto3" json:"for_all,omitempty"` // the device enrols it in all its strands
+	Made          int64                  `protobuf:"varint,4,opt,name=made,proto3" json:"made,omitempty"`                   // Unix seconds
+	UsedBy        []byte                 `protobuf:"bytes,5,opt,name=used_by,json=usedBy,proto3" json:"used_by,omitempty"`  // the device that it has admitted
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PersonalKey) Reset() {
+	*x = PersonalKey{}
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PersonalKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PersonalKey) ProtoMessage() {}
+
+func (x *PersonalKey) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PersonalKey.ProtoReflect.Descriptor instead.
+func (*PersonalKey) Descriptor() ([]byte, []int) {
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PersonalKey) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PersonalKey) GetCheck() []byte {
+	if x != nil {
+		return x.Check
+	}
+	return nil
+}
+
+func (x *PersonalKey) GetForAll() bool {
+	if x != nil {
+		return x.ForAll
+	}
+	return false
+}
+
+func (x *PersonalKey) GetMade() int64 {
+	if x != nil {
+		return x.Made
+	}
+	return 0
+}
+
+func (x *PersonalKey) GetUsedBy() []byte {
+	if x != nil {
+		return x.UsedBy
+	}
+	return nil
+}
+
+// PersonalKeys is a device's row in strand_private_personal_keys.
+type PersonalKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []*PersonalKey         `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PersonalKeys) Reset() {
+	*x = PersonalKeys{}
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PersonalKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PersonalKeys) ProtoMessage() {}
+
+func (x *PersonalKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PersonalKeys.ProtoReflect.Descriptor instead.
+func (*PersonalKeys) Descriptor() ([]byte, []int) {
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PersonalKeys) GetKeys() []*PersonalKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Who           string                 `protobuf:"bytes,1,opt,name=who,proto3" json:"who,omitempty"`
@@ -777,7 +923,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[3]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +935,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[3]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +948,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{3}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Grant) GetWho() string {
@@ -829,7 +975,7 @@ type PushAddress struct {
 
 func (x *PushAddress) Reset() {
 	*x = PushAddress{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[4]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +987,7 @@ func (x *PushAddress) String() string {
 func (*PushAddress) ProtoMessage() {}
 
 func (x *PushAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[4]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +1000,7 @@ func (x *PushAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushAddress.ProtoReflect.Descriptor instead.
 func (*PushAddress) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{4}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PushAddress) GetUrl() string {
@@ -881,7 +1027,7 @@ type SetRole struct {
 
 func (x *SetRole) Reset() {
 	*x = SetRole{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[5]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1039,7 @@ func (x *SetRole) String() string {
 func (*SetRole) ProtoMessage() {}
 
 func (x *SetRole) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[5]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1052,7 @@ func (x *SetRole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRole.ProtoReflect.Descriptor instead.
 func (*SetRole) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{5}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetRole) GetName() string {
@@ -933,7 +1079,7 @@ type GrantRole struct {
 
 func (x *GrantRole) Reset() {
 	*x = GrantRole{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[6]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1091,7 @@ func (x *GrantRole) String() string {
 func (*GrantRole) ProtoMessage() {}
 
 func (x *GrantRole) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[6]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1104,7 @@ func (x *GrantRole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRole.ProtoReflect.Descriptor instead.
 func (*GrantRole) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{6}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GrantRole) GetWho() string {
@@ -986,7 +1132,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[7]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1144,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[7]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1157,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{7}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Retire) GetIndex() uint64 {
@@ -1038,7 +1184,7 @@ type NameDevice struct {
 
 func (x *NameDevice) Reset() {
 	*x = NameDevice{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[8]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1196,7 @@ func (x *NameDevice) String() string {
 func (*NameDevice) ProtoMessage() {}
 
 func (x *NameDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[8]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1209,7 @@ func (x *NameDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameDevice.ProtoReflect.Descriptor instead.
 func (*NameDevice) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{8}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NameDevice) GetWho() string {
@@ -1097,7 +1243,7 @@ type Issued struct {
 
 func (x *Issued) Reset() {
 	*x = Issued{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[9]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1255,7 @@ func (x *Issued) String() string {
 func (*Issued) ProtoMessage() {}
 
 func (x *Issued) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[9]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1268,7 @@ func (x *Issued) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issued.ProtoReflect.Descriptor instead.
 func (*Issued) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{9}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Issued) GetId() string {
@@ -1221,6 +1367,7 @@ type Settings struct {
 	SkippedThrough       int64             `protobuf:"varint,142,opt,name=skipped_through,json=skippedThrough,proto3" json:"skipped_through,omitempty"`                                                         // the user_version of a file that has taken the tables further, or 0
 	KeepChangelogNs      int64             `protobuf:"varint,105,opt,name=keep_changelog_ns,json=keepChangelogNs,proto3" json:"keep_changelog_ns,omitempty"`                                                    // or 0 if none is kept
 	ChangelogFrom        uint64            `protobuf:"varint,106,opt,name=changelog_from,json=changelogFrom,proto3" json:"changelog_from,omitempty"`                                                            // the position at which one last began
+	ListsPersonalKeys    bool              `protobuf:"varint,180,opt,name=lists_personal_keys,json=listsPersonalKeys,proto3" json:"lists_personal_keys,omitempty"`                                              // strand_private_personal_keys exists
 	ListsPush            bool              `protobuf:"varint,107,opt,name=lists_push,json=listsPush,proto3" json:"lists_push,omitempty"`                                                                        // strand_private_push exists
 	JoinedAt             map[string]uint64 `protobuf:"bytes,108,rep,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // the position at which a member joined, if it has lost its first device while a changelog was kept
 	ChangelogBeganMs     int64             `protobuf:"varint,109,opt,name=changelog_began_ms,json=changelogBeganMs,proto3" json:"changelog_began_ms,omitempty"`                                                 // the time of changelog_from, or 0 if that was before level 3
@@ -1233,7 +1380,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[10]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1392,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[10]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1405,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{10}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Settings) GetConfines() bool {
@@ -1513,6 +1660,13 @@ func (x *Settings) GetChangelogFrom() uint64 {
 	return 0
 }
 
+func (x *Settings) GetListsPersonalKeys() bool {
+	if x != nil {
+		return x.ListsPersonalKeys
+	}
+	return false
+}
+
 func (x *Settings) GetListsPush() bool {
 	if x != nil {
 		return x.ListsPush
@@ -1568,7 +1722,7 @@ type Forgetting struct {
 
 func (x *Forgetting) Reset() {
 	*x = Forgetting{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[11]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1734,7 @@ func (x *Forgetting) String() string {
 func (*Forgetting) ProtoMessage() {}
 
 func (x *Forgetting) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[11]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1747,7 @@ func (x *Forgetting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgetting.ProtoReflect.Descriptor instead.
 func (*Forgetting) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{11}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Forgetting) GetPosition() uint64 {
@@ -1637,7 +1791,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[12]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1803,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[12]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1816,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{12}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Pool) GetToken() []byte {
@@ -1711,7 +1865,7 @@ type PoolHost struct {
 
 func (x *PoolHost) Reset() {
 	*x = PoolHost{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[13]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1877,7 @@ func (x *PoolHost) String() string {
 func (*PoolHost) ProtoMessage() {}
 
 func (x *PoolHost) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[13]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1890,7 @@ func (x *PoolHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolHost.ProtoReflect.Descriptor instead.
 func (*PoolHost) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{13}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PoolHost) GetDevice() []byte {
@@ -1824,7 +1978,7 @@ type PoolLoad struct {
 
 func (x *PoolLoad) Reset() {
 	*x = PoolLoad{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[14]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1990,7 @@ func (x *PoolLoad) String() string {
 func (*PoolLoad) ProtoMessage() {}
 
 func (x *PoolLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[14]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +2003,7 @@ func (x *PoolLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolLoad.ProtoReflect.Descriptor instead.
 func (*PoolLoad) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{14}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PoolLoad) GetStrands() int32 {
@@ -1912,7 +2066,7 @@ type Pooled struct {
 
 func (x *Pooled) Reset() {
 	*x = Pooled{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[15]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2078,7 @@ func (x *Pooled) String() string {
 func (*Pooled) ProtoMessage() {}
 
 func (x *Pooled) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[15]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2091,7 @@ func (x *Pooled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pooled.ProtoReflect.Descriptor instead.
 func (*Pooled) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{15}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Pooled) GetPool() []byte {
@@ -1966,7 +2120,7 @@ type MigrationStep struct {
 
 func (x *MigrationStep) Reset() {
 	*x = MigrationStep{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[16]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2132,7 @@ func (x *MigrationStep) String() string {
 func (*MigrationStep) ProtoMessage() {}
 
 func (x *MigrationStep) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[16]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2145,7 @@ func (x *MigrationStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationStep.ProtoReflect.Descriptor instead.
 func (*MigrationStep) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{16}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MigrationStep) GetPosition() uint64 {
@@ -2030,7 +2184,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[17]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2196,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[17]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2209,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{17}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Restore) GetPosition() uint64 {
@@ -2110,7 +2264,7 @@ type DiscoveryKey struct {
 
 func (x *DiscoveryKey) Reset() {
 	*x = DiscoveryKey{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[18]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2276,7 @@ func (x *DiscoveryKey) String() string {
 func (*DiscoveryKey) ProtoMessage() {}
 
 func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[18]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2289,7 @@ func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoveryKey.ProtoReflect.Descriptor instead.
 func (*DiscoveryKey) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{18}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DiscoveryKey) GetEra() int64 {
@@ -2163,7 +2317,7 @@ type ReplaceRelay struct {
 
 func (x *ReplaceRelay) Reset() {
 	*x = ReplaceRelay{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[19]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2329,7 @@ func (x *ReplaceRelay) String() string {
 func (*ReplaceRelay) ProtoMessage() {}
 
 func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[19]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2342,7 @@ func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRelay.ProtoReflect.Descriptor instead.
 func (*ReplaceRelay) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{19}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplaceRelay) GetListed() string {
@@ -2216,7 +2370,7 @@ var File_strandline_rosterpb_roster_proto protoreflect.FileDescriptor
 
 const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\n" +
-	" strandline/rosterpb/roster.proto\x12\x11strandline.roster\"\xb3\v\n" +
+	" strandline/rosterpb/roster.proto\x12\x11strandline.roster\"\x93\f\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -2251,9 +2405,12 @@ const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\tjoin_pool\x18[ \x01(\v2\x1b.strandline.roster.PoolHostH\x00R\bjoinPool\x125\n" +
 	"\x06report\x18\\ \x01(\v2\x1b.strandline.roster.PoolLoadH\x00R\x06report\x12\x16\n" +
 	"\x05drain\x18] \x01(\bH\x00R\x05drain\x126\n" +
-	"\bset_pool\x18^ \x01(\v2\x19.strandline.roster.PooledH\x00R\asetPool\x12\x1a\n" +
+	"\bset_pool\x18^ \x01(\v2\x19.strandline.roster.PooledH\x00R\asetPool\x12>\n" +
+	"\tenrol_key\x18\xb4\x01 \x01(\v2\x1e.strandline.roster.PersonalKeyH\x00R\benrolKey\x12\x1a\n" +
 	"\adismiss\x18_ \x01(\fH\x00R\adismiss\x12 \n" +
-	"\vendorsement\x18\v \x01(\fR\vendorsement\x12%\n" +
+	"\vendorsement\x18\v \x01(\fR\vendorsement\x12\x1e\n" +
+	"\n" +
+	"keeps_keys\x18\xb5\x01 \x01(\bR\tkeepsKeys\x12%\n" +
 	"\x0erelays_checked\x18n \x01(\fR\rrelaysChecked\x12'\n" +
 	"\x0fstorage_checked\x18o \x01(\fR\x0estorageCheckedB\b\n" +
 	"\x06change\"\xa1\x01\n" +
@@ -2274,7 +2431,15 @@ const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x18\n" +
 	"\aconsent\x18\x06 \x01(\fR\aconsent\x12\x1d\n" +
 	"\n" +
-	"wants_name\x18\a \x01(\bR\twantsName\"+\n" +
+	"wants_name\x18\a \x01(\bR\twantsName\"y\n" +
+	"\vPersonalKey\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05check\x18\x02 \x01(\fR\x05check\x12\x17\n" +
+	"\afor_all\x18\x03 \x01(\bR\x06forAll\x12\x12\n" +
+	"\x04made\x18\x04 \x01(\x03R\x04made\x12\x17\n" +
+	"\aused_by\x18\x05 \x01(\fR\x06usedBy\"B\n" +
+	"\fPersonalKeys\x122\n" +
+	"\x04keys\x18\x01 \x03(\v2\x1e.strandline.roster.PersonalKeyR\x04keys\"+\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03who\x18\x01 \x01(\tR\x03who\x12\x10\n" +
 	"\x03can\x18\x02 \x01(\tR\x03can\"1\n" +
@@ -2302,7 +2467,7 @@ const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\a \x01(\tR\x04kind\x12\x12\n" +
-	"\x04role\x18\b \x01(\tR\x04role\"\xfc\x0f\n" +
+	"\x04role\x18\b \x01(\tR\x04role\"\xad\x10\n" +
 	"\bSettings\x12\x1b\n" +
 	"\bconfines\x18\xaa\x01 \x01(\bR\bconfines\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
@@ -2345,7 +2510,8 @@ const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\rskipped_after\x18\x8d\x01 \x01(\x03R\fskippedAfter\x12(\n" +
 	"\x0fskipped_through\x18\x8e\x01 \x01(\x03R\x0eskippedThrough\x12*\n" +
 	"\x11keep_changelog_ns\x18i \x01(\x03R\x0fkeepChangelogNs\x12%\n" +
-	"\x0echangelog_from\x18j \x01(\x04R\rchangelogFrom\x12\x1d\n" +
+	"\x0echangelog_from\x18j \x01(\x04R\rchangelogFrom\x12/\n" +
+	"\x13lists_personal_keys\x18\xb4\x01 \x01(\bR\x11listsPersonalKeys\x12\x1d\n" +
 	"\n" +
 	"lists_push\x18k \x01(\bR\tlistsPush\x12F\n" +
 	"\tjoined_at\x18l \x03(\v2).strandline.roster.Settings.JoinedAtEntryR\bjoinedAt\x12,\n" +
@@ -2432,62 +2598,66 @@ func file_strandline_rosterpb_roster_proto_rawDescGZIP() []byte {
 	return file_strandline_rosterpb_roster_proto_rawDescData
 }
 
-var file_strandline_rosterpb_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_strandline_rosterpb_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_strandline_rosterpb_roster_proto_goTypes = []any{
 	(*Op)(nil),            // 0: strandline.roster.Op
 	(*Invite)(nil),        // 1: strandline.roster.Invite
 	(*Redeem)(nil),        // 2: strandline.roster.Redeem
-	(*Grant)(nil),         // 3: strandline.roster.Grant
-	(*PushAddress)(nil),   // 4: strandline.roster.PushAddress
-	(*SetRole)(nil),       // 5: strandline.roster.SetRole
-	(*GrantRole)(nil),     // 6: strandline.roster.GrantRole
-	(*Retire)(nil),        // 7: strandline.roster.Retire
-	(*NameDevice)(nil),    // 8: strandline.roster.NameDevice
-	(*Issued)(nil),        // 9: strandline.roster.Issued
-	(*Settings)(nil),      // 10: strandline.roster.Settings
-	(*Forgetting)(nil),    // 11: strandline.roster.Forgetting
-	(*Pool)(nil),          // 12: strandline.roster.Pool
-	(*PoolHost)(nil),      // 13: strandline.roster.PoolHost
-	(*PoolLoad)(nil),      // 14: strandline.roster.PoolLoad
-	(*Pooled)(nil),        // 15: strandline.roster.Pooled
-	(*MigrationStep)(nil), // 16: strandline.roster.MigrationStep
-	(*Restore)(nil),       // 17: strandline.roster.Restore
-	(*DiscoveryKey)(nil),  // 18: strandline.roster.DiscoveryKey
-	(*ReplaceRelay)(nil),  // 19: strandline.roster.ReplaceRelay
-	nil,                   // 20: strandline.roster.Settings.PromotedEntry
-	nil,                   // 21: strandline.roster.Settings.RolesEntry
-	nil,                   // 22: strandline.roster.Settings.JoinedAtEntry
+	(*PersonalKey)(nil),   // 3: strandline.roster.PersonalKey
+	(*PersonalKeys)(nil),  // 4: strandline.roster.PersonalKeys
+	(*Grant)(nil),         // 5: strandline.roster.Grant
+	(*PushAddress)(nil),   // 6: strandline.roster.PushAddress
+	(*SetRole)(nil),       // 7: strandline.roster.SetRole
+	(*GrantRole)(nil),     // 8: strandline.roster.GrantRole
+	(*Retire)(nil),        // 9: strandline.roster.Retire
+	(*NameDevice)(nil),    // 10: strandline.roster.NameDevice
+	(*Issued)(nil),        // 11: strandline.roster.Issued
+	(*Settings)(nil),      // 12: strandline.roster.Settings
+	(*Forgetting)(nil),    // 13: strandline.roster.Forgetting
+	(*Pool)(nil),          // 14: strandline.roster.Pool
+	(*PoolHost)(nil),      // 15: strandline.roster.PoolHost
+	(*PoolLoad)(nil),      // 16: strandline.roster.PoolLoad
+	(*Pooled)(nil),        // 17: strandline.roster.Pooled
+	(*MigrationStep)(nil), // 18: strandline.roster.MigrationStep
+	(*Restore)(nil),       // 19: strandline.roster.Restore
+	(*DiscoveryKey)(nil),  // 20: strandline.roster.DiscoveryKey
+	(*ReplaceRelay)(nil),  // 21: strandline.roster.ReplaceRelay
+	nil,                   // 22: strandline.roster.Settings.PromotedEntry
+	nil,                   // 23: strandline.roster.Settings.RolesEntry
+	nil,                   // 24: strandline.roster.Settings.JoinedAtEntry
 }
 var file_strandline_rosterpb_roster_proto_depIdxs = []int32{
 	1,  // 0: strandline.roster.Op.invite:type_name -> strandline.roster.Invite
 	2,  // 1: strandline.roster.Op.redeem:type_name -> strandline.roster.Redeem
-	3,  // 2: strandline.roster.Op.grant:type_name -> strandline.roster.Grant
-	8,  // 3: strandline.roster.Op.name_device:type_name -> strandline.roster.NameDevice
-	19, // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
-	7,  // 5: strandline.roster.Op.retire:type_name -> strandline.roster.Retire
-	5,  // 6: strandline.roster.Op.set_role:type_name -> strandline.roster.SetRole
-	6,  // 7: strandline.roster.Op.grant_role:type_name -> strandline.roster.GrantRole
-	4,  // 8: strandline.roster.Op.push_address:type_name -> strandline.roster.PushAddress
-	13, // 9: strandline.roster.Op.join_pool:type_name -> strandline.roster.PoolHost
-	14, // 10: strandline.roster.Op.report:type_name -> strandline.roster.PoolLoad
-	15, // 11: strandline.roster.Op.set_pool:type_name -> strandline.roster.Pooled
-	18, // 12: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
-	20, // 13: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
-	17, // 14: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
-	11, // 15: strandline.roster.Settings.forgettings:type_name -> strandline.roster.Forgetting
-	21, // 16: strandline.roster.Settings.roles:type_name -> strandline.roster.Settings.RolesEntry
-	16, // 17: strandline.roster.Settings.migration_steps:type_name -> strandline.roster.MigrationStep
-	16, // 18: strandline.roster.Settings.migration_floor:type_name -> strandline.roster.MigrationStep
-	22, // 19: strandline.roster.Settings.joined_at:type_name -> strandline.roster.Settings.JoinedAtEntry
-	12, // 20: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
-	15, // 21: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
-	13, // 22: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
-	14, // 23: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	5,  // 2: strandline.roster.Op.grant:type_name -> strandline.roster.Grant
+	10, // 3: strandline.roster.Op.name_device:type_name -> strandline.roster.NameDevice
+	21, // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
+	9,  // 5: strandline.roster.Op.retire:type_name -> strandline.roster.Retire
+	7,  // 6: strandline.roster.Op.set_role:type_name -> strandline.roster.SetRole
+	8,  // 7: strandline.roster.Op.grant_role:type_name -> strandline.roster.GrantRole
+	6,  // 8: strandline.roster.Op.push_address:type_name -> strandline.roster.PushAddress
+	15, // 9: strandline.roster.Op.join_pool:type_name -> strandline.roster.PoolHost
+	16, // 10: strandline.roster.Op.report:type_name -> strandline.roster.PoolLoad
+	17, // 11: strandline.roster.Op.set_pool:type_name -> strandline.roster.Pooled
+	3,  // 12: strandline.roster.Op.enrol_key:type_name -> strandline.roster.PersonalKey
+	3,  // 13: strandline.roster.PersonalKeys.keys:type_name -> strandline.roster.PersonalKey
+	20, // 14: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
+	22, // 15: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
+	19, // 16: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
+	13, // 17: strandline.roster.Settings.forgettings:type_name -> strandline.roster.Forgetting
+	23, // 18: strandline.roster.Settings.roles:type_name -> strandline.roster.Settings.RolesEntry
+	18, // 19: strandline.roster.Settings.migration_steps:type_name -> strandline.roster.MigrationStep
+	18, // 20: strandline.roster.Settings.migration_floor:type_name -> strandline.roster.MigrationStep
+	24, // 21: strandline.roster.Settings.joined_at:type_name -> strandline.roster.Settings.JoinedAtEntry
+	14, // 22: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
+	17, // 23: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
+	15, // 24: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
+	16, // 25: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_strandline_rosterpb_roster_proto_init() }
@@ -2525,6 +2695,7 @@ func file_strandline_rosterpb_roster_proto_init() {
 		(*Op_Report)(nil),
 		(*Op_Drain)(nil),
 		(*Op_SetPool)(nil),
+		(*Op_EnrolKey)(nil),
 		(*Op_Dismiss)(nil),
 	}
 	type x struct{}
@@ -2533,7 +2704,7 @@ func file_strandline_rosterpb_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_rosterpb_roster_proto_rawDesc), len(file_strandline_rosterpb_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,130 @@
+package roster
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/trust/invite"
+	"github.com/strandline/strandline/internal/trust/roster/rosterpb"
+)
+
+func (w *world) enrol(actor string, forAll bool) (l invite.Link, id string) {
+	w.Helper()
+	w.links++
+	l = invite.Link{Strand: strand, Key: key(fmt.Sprint("paper ", w.links))}
+	w.ok(w.do(actor, EnrolKey(strand, device(actor), l.PublicKey(), forAll)))
+	return l, invite.PersonalID(strand, l.ID())
+}
+
+func removal(name string) []byte { return Remove(device(name).String()) }
+
+func TestAPersonalKeyReplacesItsDeviceInOneCommitAndOnce(t *testing.T) {
+	w := newWorld(t)
+	w.join("ben", "write,invite")
+	link := w.link("ben", member("write"))
+	paper, id := w.enrol("ben", true)
+	second, _ := w.enrol("ben", false)
+	w.ok(w.do("root", Grant("ben", caps.MustParse("insert:pay"))))
+	known := w.roster().DiscoveryKeys[0]
+	for range 2 {
+		w.ok(w.redeem("new", paper))
+	}
+	w.holds("new", "read,insert:pay")
+	w.is(w.do("ben", SetAlias("x")), failure.Removed)
+	if r := w.roster(); r.Devices.Get(device("new")).Member != r.Devices.Get(device("ben")).Member || len(r.DiscoveryKeysOf(device("new"))) != 1 || r.DiscoveryKeys[0] == known {
+		t.Error("the new device is another member's, or looks under a key that the lost one knows")
+	}
+	w.is(w.redeem("third", paper), failure.InviteUsed)
+	w.is(w.redeem("third", second), failure.InviteInvalid)
+	w.is(w.redeem("third", link), failure.InviteInvalid)
+	w.is(w.do("new", EnrolKey(strand, device("new"), paper.PublicKey(), true)), failure.InviteInvalid)
+
+	// Whoever comes too late to revoke it is told.
+	w.is(w.do("root", Revoke(id)), failure.InviteUsed)
+	w.is(w.do("root", removal("ben")), failure.InviteUsed)
+	w.ok(w.do("root", KeepingKeys(removal("new"))))
+	w.is(w.redeem("new", paper), failure.Removed)
+}
+
+func TestWhatEndsAPersonalKey(t *testing.T) {
+	for name, end := range map[string]func(w *world, id string){
+		"a newer one":                  func(w *world, _ string) { w.enrol("ben", true) },
+		"its member's revocation":      func(w *world, id string) { w.ok(w.do("ben", Revoke(id))) },
+		"an admin's revocation":        func(w *world, id string) { w.ok(w.do("root", Revoke(id))) },
+		"an earlier release's removal": func(w *world, _ string) { w.ok(w.do("root", removal("ben"))) },
+		"its member's removal":         func(w *world, _ string) { w.ok(w.do("root", KeepingKeys(Remove("ben")))) },
+		"its member's removal after its device's": func(w *world, _ string) {
+			w.ok(w.do("root", KeepingKeys(removal("ben"))))
+			w.ok(w.do("root", KeepingKeys(Remove("ben"))))
+		},
+		"a second removal of its device": func(w *world, _ string) {
+			w.ok(w.do("root", KeepingKeys(removal("ben"))))
+			w.ok(w.do("root", removal("ben")))
+		},
+		"its device's joining as another member": func(w *world, _ string) {
+			w.ok(w.do("root", KeepingKeys(removal("ben"))))
+			w.ok(w.do("ben", Redeem(w.link("root", member("admin")), key("ben"), "cy")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.join("ben", "write")
+			paper, id := w.enrol("ben", true)
+			end(w, id)
+			w.is(w.redeem("new", paper), failure.InviteInvalid)
+		})
+	}
+}
+
+func TestAPersonalKeyOutlastsItsDeviceAndOthersCannotTouchIt(t *testing.T) {
+	w := newWorld(t)
+	w.join("ben", "write")
+	w.join("eve", "write,invite,devices")
+	paper, id := w.enrol("ben", true)
+	w.is(w.do("eve", Revoke(id)), failure.Forbidden)
+	w.is(w.do("eve", removal("ben")), failure.Forbidden)
+	w.is(w.do("eve", EnrolKey(strand, device("eve"), paper.PublicKey(), true)), failure.InviteInvalid)
+	w.is(w.do("eve's other", Redeem(paper, key("new"), "")), failure.InviteInvalid)
+	if outline, _ := w.roster().Outline(device("eve"), false); bytes.Contains(outline, []byte(`"Keys"`)) {
+		t.Errorf("another member's outline has the key: %s", outline)
+	}
+	result, err := w.apply("root", KeepingKeys(removal("ben")))
+	if w.ok(err); len(KeysLeft(result)) != 1 || KeysLeft(result)[0].ID != id {
+		t.Errorf("the remover was told %s", result)
+	}
+	w.ok(w.redeem("new", paper))
+}
+
+// After a recovery has lost a key's record, another member who has seen it can enrol it.
+func TestACopiedRecordPutsNobodyInAnotherMembersPlace(t *testing.T) {
+	w := newWorld(t)
+	w.join("ben", "write")
+	w.join("eve", "write")
+	paper := invite.Link{Strand: strand, Key: key("paper")}
+	w.ok(w.do("eve", EnrolKey(strand, device("ben"), paper.PublicKey(), true)))
+	w.is(w.redeem("new", paper), failure.InviteInvalid)
+	w.is(w.do("eve", encode(&rosterpb.Op{Change: &rosterpb.Op_EnrolKey{EnrolKey: &PersonalKey{Id: "short"}}})), failure.Invalid)
+}
+
+func TestAnAdminsPersonalKeyRecoversNothingAndSparesTheOnlyStorage(t *testing.T) {
+	w := newWorld(t)
+	paper, _ := w.enrol("root", true)
+	if w.roster().MayRecover([32]byte(paper.PublicKey())) {
+		t.Error("it may recover the strand")
+	}
+	w.is(w.redeem("new", paper), failure.Invalid)
+}
+
+func TestReturnsCannotFillTheRoster(t *testing.T) {
+	w := newWorld(t)
+	w.join("1", "read")
+	for n := 1; n < maxDevicesEver; n++ {
+		paper, _ := w.enrol(fmt.Sprint(n), true)
+		w.ok(w.redeem(fmt.Sprint(n+1), paper))
+	}
+	paper, _ := w.enrol(fmt.Sprint(maxDevicesEver), true)
+	w.is(w.redeem("one more", paper), failure.TooLarge)
+}
