@@ -127,6 +127,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [What a recovery or a restore can't know](recovery-limits.md)
 - [Backups: rows never come back without their ledger](backups.md)
 - [Recovery keys, device names and the founder's vote](recovery-keys.md)
+- [One key on paper, for any member](personal-keys.md)
 
 ## Members
 

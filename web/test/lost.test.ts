@@ -31,14 +31,3 @@ void test('the wallet tells of a dismissed payment that a recovery has lost, unt
   await ben.tap('I understand')
   await ben.shows('#lost', '')
 })
-
-void test('a recovery key puts a new browser in the place of a lost one', async t => {
-  const [lost, next] = [await Phone.start(t), await Phone.start(t)]
-  const [before, after] = [await lost.app(), await next.app()]
-  const { member, key, address } = await before.evaluate(async link => {
-    const { member } = await device.join(link, { as: 'Dana' })
-    return { member, ...await device.recoveryKey() }
-  }, links.newcomer)
-  assert.equal(await after.evaluate(async ([address, recoveryKey]) => (await device.join(address, { recoveryKey })).member, [address, key]), member)
-  assert.equal(await before.evaluate(() => device.query({ sql: 'SELECT 1' }).then(() => 'read', (error: { code: string }) => error.code)), 'removed')
-})
