@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/strands/strand"
@@ -89,6 +90,8 @@ func recoveryKeyOf(id ids.Strand, key string) (ed25519.PrivateKey, error) {
 	k, err := invite.ParseRecoveryKey(key)
 	if err != nil {
 		return nil, err
+	} else if k.ForAll() { // before anything is sent, since its public half must stay secret
+		return nil, failure.New(ErrForbidden, "a key for all strands can't recover one: that takes an admin's key from `strandline recovery-key NAME`")
 	}
 	return k.Private(id)
 }

@@ -38,7 +38,7 @@ type StrandOutcome struct {
 
 func outcomeOf(name, id string, err error) StrandOutcome {
 	if err != nil {
-		return StrandOutcome{Strand: name, ID: id, Code: failure.From(err).Code, Message: err.Error()}
+		return StrandOutcome{Strand: name, ID: id, Code: failure.Reported(err).Code, Message: err.Error()}
 	}
 	return StrandOutcome{Strand: name, ID: id, Done: true}
 }

@@ -41,7 +41,7 @@ The paper holds a secret, which gives an Ed25519 key pair. The device keeps only
 
 A key is on at least two of its strand's three hosts. So one silent host hides nothing, and with two the return says that there may be more.
 
-An admin's key for one strand is as it was, since it can also recover, and ends with its device. Its redemption now removes a lost device that doesn't vote in the same commit too, which a browser needs.
+An admin's key for one strand is as it was, since it can also recover, and ends with its device. For a joiner with no copy, such as a browser, its redemption now removes the lost device too. We first did that for every joiner, and `TestAKeyThatItsAdminHasJoinedWithClosesTheRecovery` failed, since a later choice of history then has a removal to decide on.
 
 ## Left open
 

@@ -108,6 +108,29 @@ func TestAReturnSaysWhereTheKeyHasEndedAndWhatIsStillToDo(t *testing.T) {
 	})
 }
 
+func TestAReturnThatTwoHostsMissSaysThatThereMayBeMore(t *testing.T) {
+	inPool(t, unnamed(5), func(w *world) {
+		admin, lost, next := w.found(1), w.newMachine(nil), w.newMachine(nil)
+		admin.start()
+		admin.admit(lost, "s0", "write")
+		key := must(lost.NewRecoveryKey(w.Context())).Key
+		time.Sleep(time.Minute)
+		away := w.holders("s0")[:2]
+		for _, m := range away {
+			m.stop()
+		}
+		time.Sleep(20 * time.Second)
+		_, err := next.JoinAll(w.Context(), w.address, strandline.JoinOptions{RecoveryKey: key})
+		w.is(err, strandline.ErrUnknownOutcome)
+		w.same(strings.Contains(err.Error(), "may be more") && strings.Contains(err.Error(), "s0: still to do"), true)
+		for _, m := range away {
+			m.start()
+		}
+		time.Sleep(time.Minute)
+		w.same(next.returnWith(key, nil), "s0:")
+	})
+}
+
 func TestHostsNameNoStrandWithoutProofAndNoAddressOnceAKeyHasEnded(t *testing.T) {
 	inPool(t, unnamed(3), func(w *world) {
 		ctx, admin, lost, asker := w.Context(), w.found(1), w.newMachine(nil), node.Unwrap(w.newMachine(nil).Node)

@@ -288,9 +288,10 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 	return redemption(member, "", c.admitsConfined(v)), c.write(`UPDATE strand_invitations SET member = ?2, device = ?3 WHERE id = ?1`, v.ID, member, c.Actor.String())
 }
 
-// replaceAdmin ends the device that made a recovery key. A voter is left to its successor, which may first have to take over from it.
+// replaceAdmin ends the personal keys of the device that made an admin's recovery key. Removing it is left to its successor, which
+// may first have to take over from it, unless that keeps no copy: a browser makes no second commit.
 func (c *change) replaceAdmin(lost Device) error {
-	if err := cmp.Or(c.handOn(lost.ID), c.endKeysOf(Target{lost.Member, lost.ID})); err != nil || lost.Storage || c.Seated(lost.ID) {
+	if err := cmp.Or(c.handOn(lost.ID), c.endKeysOf(Target{lost.Member, lost.ID})); err != nil || !c.JoinsWithoutCopy || lost.Storage || c.Seated(lost.ID) {
 		return err
 	}
 	return c.supplant(lost, Device{})
