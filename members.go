@@ -21,8 +21,10 @@ type Member struct {
 	// Can lists the member's capabilities, as [Strand.Grant] takes them.
 	Can string `json:"can"`
 	// Role, unless empty, is the role that those follow.
-	Role    string   `json:"role,omitempty"`
-	Removed bool     `json:"removed,omitempty"`
+	Role    string `json:"role,omitempty"`
+	Removed bool   `json:"removed,omitempty"`
+	// Host says that it is no person. Its name then starts with "host-".
+	Host    bool     `json:"host,omitempty"`
 	Devices []Device `json:"devices"`
 }
 
@@ -58,7 +60,10 @@ func membersOf(r *roster.Roster) []Member {
 	}
 	members := make([]Member, 0, r.Members.Len())
 	for m := range r.Members.All() {
-		members = append(members, Member{ID: m.ID, Name: m.Name, Can: m.Caps.String(), Role: m.Role, Removed: m.Removed, Devices: append([]Device{}, devices[m.ID]...)})
+		members = append(members, Member{
+			ID: m.ID, Name: m.Name, Can: m.Caps.String(), Role: m.Role, Removed: m.Removed, Devices: append([]Device{}, devices[m.ID]...),
+			Host: slices.ContainsFunc(devices[m.ID], func(d Device) bool { return d.Host }),
+		})
 	}
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) })
 	return members
@@ -97,6 +102,18 @@ func (s *Strand) Grant(ctx context.Context, who, can string) (Position, error) {
 // NameDevice names the device who, or this one if who is empty. Only an admin may name another member's.
 func (s *Strand) NameDevice(ctx context.Context, who, name string) (Position, error) {
 	return positionOf(s.change(ctx, roster.NameDevice(who, name)))
+}
+
+// Rename gives the member who, or this device's if who is empty, another name. Its id stays.
+// Only an admin may rename another member or a confined one, or give out a former member's name.
+func (s *Strand) Rename(ctx context.Context, who, name string) (Position, error) {
+	return positionOf(s.change(ctx, roster.Rename(who, name)))
+}
+
+// EraseNames has an admin take the names of a removed member and its devices, or of one removed device, out of the live data.
+// The ids stay, as does whatever the application's own tables hold. docs/security.md says where else a name lasts.
+func (s *Strand) EraseNames(ctx context.Context, who string) (Position, error) {
+	return positionOf(s.change(ctx, roster.EraseNames(who)))
 }
 
 // nameNewDevice names this device after it has created or joined the strand, unless name is empty.

@@ -128,6 +128,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Backups: rows never come back without their ledger](backups.md)
 - [Recovery keys, device names and the founder's vote](recovery-keys.md)
 - [One key on paper, for any member](personal-keys.md)
+- [Changing and erasing names, and telling hosts from people](names.md)
 
 ## Members
 

@@ -104,6 +104,16 @@ func (s *Strand) NameDevice(who, name string) (int64, error) {
 	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.NameDevice(ctx, who, name)) })
 }
 
+// Rename gives the member who, or this device's if who is empty, another name, and returns the commit's position.
+func (s *Strand) Rename(who, name string) (int64, error) {
+	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.Rename(ctx, who, name)) })
+}
+
+// EraseNames has an admin erase the names of a former member and its devices, and returns the commit's position.
+func (s *Strand) EraseNames(who string) (int64, error) {
+	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.EraseNames(ctx, who)) })
+}
+
 // Revoke cancels an unused invitation or recovery key, and returns the commit's position.
 func (s *Strand) Revoke(id string) (int64, error) {
 	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.Revoke(ctx, id)) })

@@ -173,6 +173,12 @@ export class Device {
     return { recoveryKeys: Array.isArray(left) ? left : [] } // an earlier release's worker gives a position, and leaves none
   }
 
+  /** Changes a member's name. Only an admin may rename another member, or a confined one. */
+  async rename(who: string, name: string) { await this.#connection.call('rename', { who, name }) }
+
+  /** Has an admin erase the names of a former member and its devices. */
+  async eraseNames(who: string) { await this.#connection.call('eraseNames', { who }) }
+
   /** Gives a random key for `recoveryKey`, to show first, so that the member has it whatever becomes of that call. */
   draftRecoveryKey(): Promise<string> { return this.#connection.call('draftRecoveryKey', {}) }
 

@@ -22,6 +22,8 @@ export interface Operations {
   invite: { args: InviteOptions, result: Invitation }
   revoke: { args: { id: string }, result: number }
   remove: { args: { who: string, revokeKeys?: boolean }, result: KeyLeft[] | number }
+  rename: { args: { who: string, name: string }, result: number }
+  eraseNames: { args: { who: string }, result: number }
   draftRecoveryKey: { args: object, result: string }
   recoveryKey: { args: { key: string }, result: RecoveryKey }
   setPushAddress: { args: { url: string, key?: string }, result: number }

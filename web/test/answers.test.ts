@@ -153,3 +153,12 @@ void test('a recovery key puts a new browser in the place of a lost one, even on
   assert.equal(await next.evaluate(async ([address, recoveryKey]) => (await device.join(address, { recoveryKey })).member, [address, key]), was.member)
   assert.equal(await admin.evaluate(who => app.codeOf(device.remove(who, { revokeKeys: true })), was.device), 'invite_used')
 })
+
+void test('a member is renamed, and its name is erased once it has gone', async t => {
+  const admin = await join(await Phone.start(t), 'admin'), page = await join(await Phone.start(t), 'write')
+  const { member } = (await page.evaluate(() => device.membership()))!, name = () => rows(`SELECT name FROM strand_members WHERE id = '${member}'`)
+  await page.evaluate(who => device.rename(who, 'Dana'), member)
+  assert.deepEqual(await name(), [['Dana']])
+  await admin.evaluate(async () => { await device.remove('Dana'); await device.eraseNames('Dana') })
+  assert.deepEqual(await name(), [[`member-${member.slice(0, 6)}`]])
+})

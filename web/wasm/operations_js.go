@@ -52,6 +52,12 @@ var deviceOperations = map[string]func(*light.Device, call) (any, error){
 		left, err := d.Remove(c.ctx, c.key(), who, c.args.Get("revokeKeys").Truthy())
 		return listTo(left, func(k roster.KeyLeft) object { return object{"id": k.ID, "device": k.Device, "made": timeTo(k.Made)} }), err
 	},
+	"rename": func(d *light.Device, c call) (any, error) {
+		return d.Change(c.ctx, c.key(), roster.Rename(textIn(c.args, "who"), textIn(c.args, "name")))
+	},
+	"eraseNames": func(d *light.Device, c call) (any, error) {
+		return d.Change(c.ctx, c.key(), roster.EraseNames(textIn(c.args, "who")))
+	},
 	"draftRecoveryKey": func(d *light.Device, _ call) (any, error) {
 		id, _ := d.Strand()
 		return invite.NewRecoveryKey(id).String(), nil
@@ -94,6 +100,7 @@ func mayWrite(statements []programs.Statement) bool {
 // A key gives both one verdict. Without one, only what is wrong with the request itself does.
 var finalCodes = map[string][]failure.Code{
 	"run": verdicts, "queue": verdicts, "remove": verdicts, "revoke": verdicts, "invite": verdicts, "setPushAddress": verdicts,
+	"rename": verdicts, "eraseNames": verdicts,
 	"migrate": {failure.Invalid}, "recoveryKey": {failure.InviteInvalid}, "cancel": nil, "join": join.Verdicts,
 }
 

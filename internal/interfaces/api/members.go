@@ -41,6 +41,14 @@ func nameDevice(ctx context.Context, c call, q jsonapi.DeviceName) (any, error) 
 	return committed(c.strand.NameDevice(ctx, c.PathValue("who"), q.Name))
 }
 
+func rename(ctx context.Context, c call, q jsonapi.DeviceName) (any, error) {
+	return committed(c.strand.Rename(ctx, c.PathValue("who"), q.Name))
+}
+
+func eraseNames(ctx context.Context, c call) (any, error) {
+	return committed(c.strand.EraseNames(ctx, c.PathValue("who")))
+}
+
 func newRecoveryKey(ctx context.Context, c call, q jsonapi.DraftKey) (any, error) {
 	return c.strand.CommitRecoveryKey(ctx, cmp.Or(q.Key, c.strand.DraftRecoveryKey()))
 }

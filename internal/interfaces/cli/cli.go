@@ -108,7 +108,7 @@ running, and use "create" or "join" in another terminal.`,
 	group("History", a.historyCommand(), a.logCommand(), a.undoCommand())
 	group("Schema", a.migrateCommand(), a.signCommand(), a.migrationKeyCommand())
 	group("Members", a.inviteCommand(), a.invitationsCommand(), a.revokeCommand(), a.membersCommand(), a.grantCommand(), a.roleCommand(),
-		a.removeCommand(), a.nameDeviceCommand(), a.recoveryKeyCommand(), a.strandAddressCommand())
+		a.removeCommand(), a.renameCommand(), a.eraseCommand(), a.nameDeviceCommand(), a.recoveryKeyCommand(), a.strandAddressCommand())
 	group("Health", a.statusCommand(), a.doctorCommand(), a.slowCommand(), a.vouchCommand(), a.recoverCommand(), a.historiesCommand(), a.chooseCommand())
 	return root
 }

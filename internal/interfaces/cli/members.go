@@ -237,6 +237,38 @@ func (a *app) grantCommand() *cobra.Command {
 	return cmd
 }
 
+func (a *app) renameCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "rename NAME WHO NEW", Short: "Change a member's name",
+		Long: "Changes a member's name, and keeps their id. Only an admin may rename another member.\n" + whoHelp,
+		Args: arguments(3, 3), ValidArgsFunction: a.completing(strandNames, memberIDs),
+		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
+			position, err := s.Rename(ctx, clean(args[1]), args[2])
+			return a.committed(position, err, "%s is now called %s.", args[1], args[2])
+		}),
+	}
+}
+
+func (a *app) eraseCommand() *cobra.Command {
+	var agreed bool
+	cmd := &cobra.Command{
+		Use: "erase NAME WHO", Short: "As an admin, erase the names of a former member and its devices",
+		Long: "Erases the names of a member who has left or been removed, and of its devices, or of one removed device.\n" +
+			"The ids stay, as do the rows of the application's tables. " + whoHelp,
+		Args: arguments(2, 2), ValidArgsFunction: a.completing(strandNames),
+		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
+			if err := a.confirm(ctx, agreed, "The names will be erased for good."); err != nil {
+				return err
+			}
+			position, err := s.EraseNames(ctx, clean(args[1]))
+			return a.committed(position, err, "Erased from the live data. The names stay in any kept history until that expires, in storage devices' logs\n"+
+				"until newer commits push them out, and in backups, exports and former members' copies.")
+		}),
+	}
+	yesFlag(cmd, &agreed)
+	return cmd
+}
+
 func (a *app) removeCommand() *cobra.Command {
 	var o strandline.RemoveOptions
 	cmd := &cobra.Command{

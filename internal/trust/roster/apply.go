@@ -167,6 +167,10 @@ func (c *change) applySetting(m *rosterpb.Op) error {
 		return c.setMigrationKey(op.MigrationKey)
 	case *rosterpb.Op_KeepChangelogNs:
 		return c.keepChangelog(time.Duration(op.KeepChangelogNs))
+	case *rosterpb.Op_Rename:
+		return c.rename(op.Rename)
+	case *rosterpb.Op_EraseNames:
+		return c.eraseNames(op.EraseNames)
 	case *rosterpb.Op_EnrolKey:
 		return c.enrolKey(op.EnrolKey)
 	case *rosterpb.Op_PushAddress:

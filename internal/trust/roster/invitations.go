@@ -113,7 +113,7 @@ func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
 	}
 	switch v.Kind {
 	case NewMember:
-		err = c.inviteToRole(&v, m.Role)
+		err = cmp.Or(checkPersonsName(v.Name), c.inviteToRole(&v, m.Role))
 	case NewHost, PoolHost:
 		if v.Caps = caps.Of(caps.Read); c.Pool == nil { // a pool picks its own voters from among its hosts
 			v.Caps = v.Caps.With(caps.Storage)

@@ -73,7 +73,7 @@ func (c *change) noNameIs(name string, alike func(other string) bool) error {
 // hostName names a host's member after its device. No invitation promises the name, or one whose link was lost
 // would keep the host out until it expired.
 func (c *change) hostName(member string) string {
-	name := "host-" + c.Actor.Short()
+	name := hostPrefix + c.Actor.Short()
 	if c.nameIsFree(name) != nil {
 		return name + "-" + member
 	}
@@ -94,7 +94,11 @@ func (c *change) admitMember(m Member, by Invitation) error {
 	if err != nil {
 		return err
 	}
-	name = cmp.Or(name, "member-"+m.ID[:6])
+	if name = cmp.Or(name, unnamed(m.ID)); !by.Kind.admitsHost() && by.Name == "" {
+		if err := checkPersonsName(name); err != nil {
+			return err
+		}
+	}
 	alike := looksLike(name)
 	if by.Name != "" { // it was promised, perhaps before names that look alike were refused
 		alike = func(other string) bool { return strings.EqualFold(other, name) }

@@ -208,6 +208,8 @@ func (d *Troubled) Calls() (first, last map[string]func(context.Context) error) 
 		"RemoveWith": func(ctx c) error {
 			return errOf(d.RemoveWith(ctx, host.Device(), strandline.RemoveOptions{RevokeKeys: true}))
 		},
+		"Rename":             func(ctx c) error { return errOf(d.Rename(ctx, "", "renamed")) },
+		"EraseNames":         func(ctx c) error { return errOf(d.EraseNames(ctx, "nobody")) },
 		"RemoveHost":         func(ctx c) error { return errOf(d.RemoveHost(ctx, host.HostAddress())) },
 		"RemoveRelay":        func(ctx c) error { return errOf(d.RemoveRelay(ctx, newRelay)) },
 		"Restore":            func(ctx c) error { return errOf(d.Restore(ctx, backup)) },

@@ -125,6 +125,16 @@ func (c *Client) JoinAll(ctx context.Context, pool string, o strandline.JoinOpti
 	return call[jsonapi.Outcomes](ctx, c, http.MethodPost, "/v1/join-all", jsonapi.JoinAll{Pool: pool, JoinOptions: o})
 }
 
+// Rename gives a member another name.
+func (s *Strand) Rename(ctx context.Context, who, name string) (strandline.Position, error) {
+	return s.commit(ctx, http.MethodPut, "/members/"+url.PathEscape(who)+"/name", jsonapi.DeviceName{Name: name})
+}
+
+// EraseNames takes away the names of a former member and its devices.
+func (s *Strand) EraseNames(ctx context.Context, who string) (strandline.Position, error) {
+	return s.commit(ctx, http.MethodDelete, "/members/"+url.PathEscape(who)+"/name", nil)
+}
+
 // NameDevice names a device.
 func (s *Strand) NameDevice(ctx context.Context, who, name string) (strandline.Position, error) {
 	return s.commit(ctx, http.MethodPut, "/devices/"+url.PathEscape(who), jsonapi.DeviceName{Name: name})

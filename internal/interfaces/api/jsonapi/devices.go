@@ -2,7 +2,7 @@ package jsonapi
 
 import "github.com/strandline/strandline"
 
-// DeviceName names a device.
+// DeviceName names a device, or a member.
 type DeviceName struct {
 	Name string `json:"name"`
 }

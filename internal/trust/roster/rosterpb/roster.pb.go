@@ -55,6 +55,8 @@ type Op struct {
 	//	*Op_Report
 	//	*Op_Drain
 	//	*Op_SetPool
+	//	*Op_Rename
+	//	*Op_EraseNames
 	//	*Op_EnrolKey
 	//	*Op_Dismiss
 	Change         isOp_Change `protobuf_oneof:"change"`
@@ -371,6 +373,24 @@ func (x *Op) GetSetPool() *Pooled {
 	return nil
 }
 
+func (x *Op) GetRename() *NameDevice {
+	if x != nil {
+		if x, ok := x.Change.(*Op_Rename); ok {
+			return x.Rename
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetEraseNames() string {
+	if x != nil {
+		if x, ok := x.Change.(*Op_EraseNames); ok {
+			return x.EraseNames
+		}
+	}
+	return ""
+}
+
 func (x *Op) GetEnrolKey() *PersonalKey {
 	if x != nil {
 		if x, ok := x.Change.(*Op_EnrolKey); ok {
@@ -537,6 +557,14 @@ type Op_SetPool struct {
 	SetPool *Pooled `protobuf:"bytes,94,opt,name=set_pool,json=setPool,proto3,oneof"`
 }
 
+type Op_Rename struct {
+	Rename *NameDevice `protobuf:"bytes,182,opt,name=rename,proto3,oneof"` // of a member
+}
+
+type Op_EraseNames struct {
+	EraseNames string `protobuf:"bytes,183,opt,name=erase_names,json=eraseNames,proto3,oneof"` // a member or device that has been removed
+}
+
 type Op_EnrolKey struct {
 	EnrolKey *PersonalKey `protobuf:"bytes,180,opt,name=enrol_key,json=enrolKey,proto3,oneof"` // for the actor
 }
@@ -602,6 +630,10 @@ func (*Op_Report) isOp_Change() {}
 func (*Op_Drain) isOp_Change() {}
 
 func (*Op_SetPool) isOp_Change() {}
+
+func (*Op_Rename) isOp_Change() {}
+
+func (*Op_EraseNames) isOp_Change() {}
 
 func (*Op_EnrolKey) isOp_Change() {}
 
@@ -2370,7 +2402,7 @@ var File_strandline_rosterpb_roster_proto protoreflect.FileDescriptor
 
 const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\n" +
-	" strandline/rosterpb/roster.proto\x12\x11strandline.roster\"\x93\f\n" +
+	" strandline/rosterpb/roster.proto\x12\x11strandline.roster\"\xf1\f\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -2405,7 +2437,10 @@ const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\tjoin_pool\x18[ \x01(\v2\x1b.strandline.roster.PoolHostH\x00R\bjoinPool\x125\n" +
 	"\x06report\x18\\ \x01(\v2\x1b.strandline.roster.PoolLoadH\x00R\x06report\x12\x16\n" +
 	"\x05drain\x18] \x01(\bH\x00R\x05drain\x126\n" +
-	"\bset_pool\x18^ \x01(\v2\x19.strandline.roster.PooledH\x00R\asetPool\x12>\n" +
+	"\bset_pool\x18^ \x01(\v2\x19.strandline.roster.PooledH\x00R\asetPool\x128\n" +
+	"\x06rename\x18\xb6\x01 \x01(\v2\x1d.strandline.roster.NameDeviceH\x00R\x06rename\x12\"\n" +
+	"\verase_names\x18\xb7\x01 \x01(\tH\x00R\n" +
+	"eraseNames\x12>\n" +
 	"\tenrol_key\x18\xb4\x01 \x01(\v2\x1e.strandline.roster.PersonalKeyH\x00R\benrolKey\x12\x1a\n" +
 	"\adismiss\x18_ \x01(\fH\x00R\adismiss\x12 \n" +
 	"\vendorsement\x18\v \x01(\fR\vendorsement\x12\x1e\n" +
@@ -2639,25 +2674,26 @@ var file_strandline_rosterpb_roster_proto_depIdxs = []int32{
 	15, // 9: strandline.roster.Op.join_pool:type_name -> strandline.roster.PoolHost
 	16, // 10: strandline.roster.Op.report:type_name -> strandline.roster.PoolLoad
 	17, // 11: strandline.roster.Op.set_pool:type_name -> strandline.roster.Pooled
-	3,  // 12: strandline.roster.Op.enrol_key:type_name -> strandline.roster.PersonalKey
-	3,  // 13: strandline.roster.PersonalKeys.keys:type_name -> strandline.roster.PersonalKey
-	20, // 14: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
-	22, // 15: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
-	19, // 16: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
-	13, // 17: strandline.roster.Settings.forgettings:type_name -> strandline.roster.Forgetting
-	23, // 18: strandline.roster.Settings.roles:type_name -> strandline.roster.Settings.RolesEntry
-	18, // 19: strandline.roster.Settings.migration_steps:type_name -> strandline.roster.MigrationStep
-	18, // 20: strandline.roster.Settings.migration_floor:type_name -> strandline.roster.MigrationStep
-	24, // 21: strandline.roster.Settings.joined_at:type_name -> strandline.roster.Settings.JoinedAtEntry
-	14, // 22: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
-	17, // 23: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
-	15, // 24: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
-	16, // 25: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	10, // 12: strandline.roster.Op.rename:type_name -> strandline.roster.NameDevice
+	3,  // 13: strandline.roster.Op.enrol_key:type_name -> strandline.roster.PersonalKey
+	3,  // 14: strandline.roster.PersonalKeys.keys:type_name -> strandline.roster.PersonalKey
+	20, // 15: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
+	22, // 16: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
+	19, // 17: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
+	13, // 18: strandline.roster.Settings.forgettings:type_name -> strandline.roster.Forgetting
+	23, // 19: strandline.roster.Settings.roles:type_name -> strandline.roster.Settings.RolesEntry
+	18, // 20: strandline.roster.Settings.migration_steps:type_name -> strandline.roster.MigrationStep
+	18, // 21: strandline.roster.Settings.migration_floor:type_name -> strandline.roster.MigrationStep
+	24, // 22: strandline.roster.Settings.joined_at:type_name -> strandline.roster.Settings.JoinedAtEntry
+	14, // 23: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
+	17, // 24: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
+	15, // 25: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
+	16, // 26: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_strandline_rosterpb_roster_proto_init() }
@@ -2695,6 +2731,8 @@ func file_strandline_rosterpb_roster_proto_init() {
 		(*Op_Report)(nil),
 		(*Op_Drain)(nil),
 		(*Op_SetPool)(nil),
+		(*Op_Rename)(nil),
+		(*Op_EraseNames)(nil),
 		(*Op_EnrolKey)(nil),
 		(*Op_Dismiss)(nil),
 	}
