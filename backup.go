@@ -37,6 +37,32 @@ func (s *Strand) Backup(ctx context.Context, path string, opts ...Option) (Stamp
 	})
 }
 
+// GuestBackup is one guest's file, from [Node.BackUpGuests].
+type GuestBackup = backup.Saved
+
+// BackUpGuests keeps a [Strand.Backup] of each of this host's guests in a folder, and copies only those that have changed.
+// One with no majority is saved as it is. The file of a former guest stays, and so does one from before a recovery.
+// If some guests fail, it returns the others with the error.
+func (n *Node) BackUpGuests(ctx context.Context, dir string) ([]GuestBackup, error) {
+	host := n.node().Host()
+	guests, err := host.GuestsToBackUp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	saved, err := backup.SaveAll(ctx, dir, guests, func(id, path string) (uint64, error) {
+		s, err := n.Strand(id)
+		if err != nil {
+			return 0, err
+		}
+		stamp, err := s.Backup(ctx, path, Stale())
+		return stamp.Position, err
+	})
+	if err != nil {
+		return saved, err
+	}
+	return saved, host.NoteBackup(ctx)
+}
+
 // Backup describes a file from [Strand.Backup].
 type Backup struct {
 	// Strand is the strand's id, and Name what it was created as.

@@ -105,3 +105,15 @@ So the file costs about 5 s a gigabyte to adopt, and the rest is waiting for the
 **What the lab found.** With members asleep, a recovery waits 22 s for them. The last round of questions about removals first came after the last look, and took the whole past 30 s, which is the lab's limit for one request. The two now go together, and it took 29 s, as an ordinary recovery does. That is too near the limit to stay steady, so the fault then named its stopped members as lost.
 
 The fault's first form also loaded the surviving nodes a second time, which lost the handle that stops the first load. Payments then went on through the audit, and two seeds of three reported commits that the ledger lacked. Each such payment had begun after "the load has stopped". It now loads only the new device.
+
+## A host's guests
+
+Confined members hold nothing to recover from, so `guests backup` keeps a file for each guest. These choices were reasoned, and its time for thousands of guests has not been measured.
+
+| Question | Answer |
+|---|---|
+| Who writes the files? | The command, as for [an export](bugs/export-under-systemd.md). So it tells the node when it has finished, and the node's metric has that time. An alert on the files' dates would need a second exporter |
+| What has changed? | The history, position or checksum. No index is kept, since the files' headers have those |
+| Is an unchanged file believed? | It is read whole. An idle strand's would otherwise never be looked at again |
+| Fresh or stale? | Fresh, and stale if there is no majority. Failing would leave no backup just when one more loss ends the strand |
+| May a file be replaced? | Not by a lower position, as from a host that was restored. One of another history is set aside, since it may have the only record of what a recovery lost |

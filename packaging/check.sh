@@ -43,7 +43,7 @@ from_package() {
 	done
 	dpkg -i "$1"/dist/*.deb
 	dpkg -i "$1"/dist/*.deb # as an upgrade
-	systemd-analyze verify /lib/systemd/system/strandline-{node,relay}.service
+	systemd-analyze verify /lib/systemd/system/strandline-{node,relay,backup}.service /lib/systemd/system/strandline-backup.timer
 	runuser -u strandline -- /usr/bin/strandline --version
 	dpkg --purge strandline
 	[[ ! -e /usr/bin/strandline ]]

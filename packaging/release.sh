@@ -39,7 +39,7 @@ for target in "${targets[@]}"; do
 	git archive HEAD -- $(git ls-files 'README*' 'CHANGELOG*' 'LICENSE*' docs) | tar -xC "$stage/$name"
 	if [[ $os == linux ]]; then
 		mkdir "$stage/$name/systemd"
-		cp packaging/*.service "$stage/$name/systemd/"
+		cp packaging/*.{service,timer} "$stage/$name/systemd/"
 		install -D -m 644 -t "$stage/$name/monitoring" packaging/monitoring/{alerts.yml,dashboard.json}
 		debian_package "$stage/$name" "$arch"
 	fi

@@ -58,6 +58,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has no room for the commits of {{ $value }} strands."
+      # A host that has never been backed up counts too, once it has had guests for a day.
+      - alert: StrandlineBackupOld
+        expr: time() - strandline_host_backup_timestamp_seconds > 36 * 3600 and strandline_host_largest_creator_strands > 0
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not backed up all its guests for days. See strandline-backup.service."
       # A relay drops copies and feeds first, and that does no harm.
       - alert: StrandlineRelayOverloaded
         expr: sum without (class) (rate(strandline_relay_dropped_total{class=~"live|quorum"}[5m])) > 1

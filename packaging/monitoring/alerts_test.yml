@@ -59,3 +59,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: full}
             exp_annotations: {summary: full has used 85% of its quota.}
+
+  - interval: 5m
+    input_series:
+      - {series: 'strandline_host_backup_timestamp_seconds{instance="never"}', values: 0+0x800}
+      - {series: 'strandline_host_backup_timestamp_seconds{instance="empty"}', values: 0+0x800}
+      - {series: 'strandline_host_backup_timestamp_seconds{instance="daily"}', values: 0+0x287 86400+0x287 172800+0x287}
+      - {series: 'strandline_host_largest_creator_strands{instance="never"}', values: 1+0x800}
+      - {series: 'strandline_host_largest_creator_strands{instance="empty"}', values: 0+0x800}
+      - {series: 'strandline_host_largest_creator_strands{instance="daily"}', values: 1+0x800}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 61h
+        exp_samples:
+          - {labels: '{alertname="StrandlineBackupOld", instance="never"}', value: 1}

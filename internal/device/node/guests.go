@@ -125,6 +125,7 @@ func (n *Node) registerGauges(r prometheus.Registerer) {
 	}
 	promauto.With(r).NewCounterFunc(prometheus.CounterOpts{Name: "strandline_pool_moves_total", Help: "Guests whose hosts this one has changed, for its pool."},
 		func() float64 { return float64(n.host.tender.Moves()) })
+	gauge("host_backup_timestamp_seconds", "When all of this host's guests were last backed up, or 0.", n.host.lastBackup)
 	gauge("host_strands", "Strands that this host stores.", func() int64 { return int64(q.Usage().Strands) })
 	gauge("host_strands_limit", "The most strands that this host accepts.", func() int64 { return int64(q.Strands) })
 	gauge("host_bytes", "The sizes of this host's strands together.", func() int64 { return q.Usage().Bytes })

@@ -5,6 +5,7 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 )
 
@@ -30,4 +31,22 @@ func (s *Server) unbar(_ context.Context, c call) (any, error) {
 func (s *Server) renewHostAddress(context.Context, call) (any, error) {
 	address, err := s.node.RenewHostAddress()
 	return jsonapi.HostAddress{HostAddress: address}, err
+}
+
+func (s *Server) backUpGuests(ctx context.Context, _ call, q jsonapi.Folder) (any, error) {
+	if err := checkPath(q.Path); err != nil {
+		return nil, err
+	}
+	saved, err := s.node.BackUpGuests(ctx, q.Path)
+	return jsonapi.BackedUp{Strands: saved}, err
+}
+
+// guestsToBackUp and noteBackup are for a client that writes the files itself.
+func (s *Server) guestsToBackUp(ctx context.Context, _ call) (any, error) {
+	guests, err := node.Unwrap(s.node).Host().GuestsToBackUp(ctx)
+	return jsonapi.ToBackUp{Guests: list(guests)}, err
+}
+
+func (s *Server) noteBackup(ctx context.Context, _ call) (any, error) {
+	return done, node.Unwrap(s.node).Host().NoteBackup(ctx)
 }

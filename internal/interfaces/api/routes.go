@@ -45,6 +45,9 @@ func (s *Server) jsonRoutes() map[string]handler {
 		"GET /v1/host/guests":           s.guests,
 		"DELETE /v1/host/guests/{what}": s.evict,
 		"DELETE /v1/host/barred/{id}":   s.unbar,
+		"POST /v1/host/backup":          with(s.backUpGuests),
+		"GET /v1/host/backup":           s.guestsToBackUp,
+		"PUT /v1/host/backup":           s.noteBackup,
 		"POST /v1/host/address":         s.renewHostAddress,
 
 		"GET" + strand:                 strandStatus,

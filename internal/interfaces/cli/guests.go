@@ -18,7 +18,7 @@ import (
 func (a *app) guestsCommand() *cobra.Command {
 	var filter guestFilter
 	cmd := &cobra.Command{
-		Use: "guests", Short: "List, move or evict the strands that this node stores as a host",
+		Use: "guests", Short: "List, back up, move or evict the strands that this node stores as a host",
 		Args: arguments(0, 0), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: a.withNode(func(ctx context.Context, node *client.Client, _ []string) error {
 			guests, err := node.Guests(ctx)
@@ -31,7 +31,7 @@ func (a *app) guestsCommand() *cobra.Command {
 		}),
 	}
 	filter.addTo(cmd)
-	cmd.AddCommand(a.drainCommand(), a.evictCommand(), &cobra.Command{
+	cmd.AddCommand(a.drainCommand(), a.evictCommand(), a.guestsBackupCommand(), &cobra.Command{
 		Use: "unbar ID", Short: "Let an evicted strand or creator use this host again",
 		Args: arguments(1, 1), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: a.withNode(func(ctx context.Context, node *client.Client, args []string) error {
@@ -124,4 +124,29 @@ func (a *app) evictCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&force, "force", false, "delete it even if this host may hold its last copy, or its majority needs this host")
 	yesFlag(cmd, &agreed)
 	return cmd
+}
+
+func (a *app) guestsBackupCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "backup DIR", Short: "Back up every guest into a folder, copying only those that have changed",
+		Long: "Keeps a file for each guest in DIR, for its admin's `strandline recover --from`. Commits go on meanwhile.\n" +
+			"The files hold the strands' rows and secrets. A former guest's stays until you delete it.",
+		Args: arguments(1, 1),
+		RunE: a.withNode(func(ctx context.Context, node *client.Client, args []string) error {
+			saved, err := node.BackUpGuests(ctx, args[0])
+			copied := 0
+			for _, s := range saved {
+				if s.Copied {
+					copied++
+				}
+				if s.Stale {
+					a.note("%s has no majority, so its file may lack the latest commits.", s.Strand)
+				}
+			}
+			if err != nil {
+				return err
+			}
+			return a.tell(object{"strands": saved}, "Backed up %s in %s, and %d had changed.", screen.Count(len(saved), "guest"), args[0], copied)
+		}),
+	}
 }

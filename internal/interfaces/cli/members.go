@@ -278,7 +278,9 @@ func (a *app) removeCommand() *cobra.Command {
 		Args: arguments(2, 2), ValidArgsFunction: a.completing(strandNames, memberIDs),
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
 			removal, err := s.RemoveWith(ctx, clean(args[1]), o)
-			if err == nil {
+			if errors.Is(err, failure.InviteUsed) {
+				return withHint(err, "Nothing was changed.")
+			} else if err == nil {
 				err = a.tell(removal, "Removed %s, who keeps what they had but gets nothing after position %d.", args[1], removal.Position)
 			}
 			if err != nil || len(removal.RecoveryKeys) == 0 {

@@ -151,14 +151,15 @@ func (d *Troubled) Calls() (first, last map[string]func(context.Context) error) 
 	type c = context.Context
 	migrations := []strandline.Migration{{Name: "1.sql", SQL: "CREATE TABLE migrated(unused)"}}
 	first = map[string]func(c) error{
-		"Node.Create": func(ctx c) error { return errOf(d.Node.Create(ctx, "new", strandline.CreateOptions{})) },
-		"Node.Vouch":  func(ctx c) error { d.Node.Vouch(ctx); return nil },
-		"Node.Doctor": func(ctx c) error { d.Node.Doctor(ctx); return nil },
-		"Node.Evict":  func(ctx c) error { return errOf(d.Node.Evict(ctx, guest.ID())) },
-		"Node.Guests": func(ctx c) error { return errOf(d.Node.Guests(ctx)) },
-		"Node.Health": func(ctx c) error { return errOf(d.Node.Health(ctx)) },
-		"Node.Join":   func(ctx c) error { return errOf(d.Node.Join(ctx, otherLink, strandline.JoinOptions{})) },
-		"Node.Status": func(ctx c) error { return errOf(d.Node.Status(ctx)) },
+		"Node.Create":       func(ctx c) error { return errOf(d.Node.Create(ctx, "new", strandline.CreateOptions{})) },
+		"Node.Vouch":        func(ctx c) error { d.Node.Vouch(ctx); return nil },
+		"Node.Doctor":       func(ctx c) error { d.Node.Doctor(ctx); return nil },
+		"Node.Evict":        func(ctx c) error { return errOf(d.Node.Evict(ctx, guest.ID())) },
+		"Node.Guests":       func(ctx c) error { return errOf(d.Node.Guests(ctx)) },
+		"Node.BackUpGuests": func(ctx c) error { return errOf(d.Node.BackUpGuests(ctx, backup+".guests")) },
+		"Node.Health":       func(ctx c) error { return errOf(d.Node.Health(ctx)) },
+		"Node.Join":         func(ctx c) error { return errOf(d.Node.Join(ctx, otherLink, strandline.JoinOptions{})) },
+		"Node.Status":       func(ctx c) error { return errOf(d.Node.Status(ctx)) },
 
 		"Node.NetworkChanged":   func(c) error { d.Node.NetworkChanged(false); return nil },
 		"Node.Resume":           func(c) error { d.Node.Resume(); return nil },

@@ -85,6 +85,22 @@ func (s *Strand) Backup(ctx context.Context, path string, level Level) (stamp st
 	return stamp, backup.Save(ctx, path, func(file io.Writer) error { return backup.Copy(ctx, file, response.Body) })
 }
 
+// BackUpGuests keeps a backup of each of the host's guests in a folder.
+func (c *Client) BackUpGuests(ctx context.Context, dir string) ([]strandline.GuestBackup, error) {
+	listed, err := call[jsonapi.ToBackUp](ctx, c, http.MethodGet, "/v1/host/backup", nil)
+	if err != nil {
+		return nil, err
+	}
+	saved, err := backup.SaveAll(ctx, dir, listed.Guests, func(id, path string) (uint64, error) {
+		stamp, err := c.Strand(id).Backup(ctx, path, Stale)
+		return stamp.Position, err
+	})
+	if err == nil {
+		_, err = call[struct{}](ctx, c, http.MethodPut, "/v1/host/backup", nil)
+	}
+	return saved, err
+}
+
 // RecoverFrom recovers the strand with a backup. The device needn't have joined it.
 func (s *Strand) RecoverFrom(ctx context.Context, path string, o strandline.RecoverFromOptions) (strandline.Recovery, error) {
 	file, err := os.Open(path)
