@@ -9,6 +9,18 @@ import (
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 )
 
+func (s *Server) guestRoutes() map[string]handler {
+	return map[string]handler{
+		"GET /v1/host/guests":           s.guests,
+		"DELETE /v1/host/guests/{what}": s.evict,
+		"DELETE /v1/host/barred/{id}":   s.unbar,
+		"POST /v1/host/backup":          with(s.backUpGuests),
+		"GET /v1/host/backup":           s.guestsToBackUp,
+		"PUT /v1/host/backup":           s.noteBackup,
+		"POST /v1/host/address":         s.renewHostAddress,
+	}
+}
+
 func (s *Server) guests(ctx context.Context, _ call) (any, error) { return s.node.Guests(ctx) }
 
 func (s *Server) evict(ctx context.Context, c call) (any, error) {

@@ -42,14 +42,6 @@ func (s *Server) jsonRoutes() map[string]handler {
 		"POST" + strand + "/backup": with(saveBackup),
 		"PUT" + recoverRoute:        withUpload(s, s.recoverStrand, func(q *jsonapi.Recover) *string { return &q.From }),
 
-		"GET /v1/host/guests":           s.guests,
-		"DELETE /v1/host/guests/{what}": s.evict,
-		"DELETE /v1/host/barred/{id}":   s.unbar,
-		"POST /v1/host/backup":          with(s.backUpGuests),
-		"GET /v1/host/backup":           s.guestsToBackUp,
-		"PUT /v1/host/backup":           s.noteBackup,
-		"POST /v1/host/address":         s.renewHostAddress,
-
 		"GET" + strand:                 strandStatus,
 		forgetRoute:                    s.forget,
 		"GET" + strand + "/doctor":     strandDoctor,
@@ -106,6 +98,7 @@ func (s *Server) jsonRoutes() map[string]handler {
 	}
 	maps.Copy(routes, keyRoutes())
 	maps.Copy(routes, s.historyRoutes())
+	maps.Copy(routes, s.guestRoutes())
 	maps.Copy(routes, s.poolRoutes())
 	return routes
 }

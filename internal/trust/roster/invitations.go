@@ -269,12 +269,7 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 	}
 	// A voter's replacement votes too, or the strand would be left one short.
 	storage := v.Caps.Has(caps.Storage) || v.Kind == Recovery && c.Devices.Get(v.IssuerDevice).Storage
-	if v.Kind == Recovery {
-		if err := c.replaceAdmin(c.Devices.Get(v.IssuerDevice)); err != nil {
-			return "", err
-		}
-	}
-	if err := c.dropAlias(); err != nil {
+	if err := cmp.Or(c.replaceAdmin(v), c.dropAlias()); err != nil {
 		return "", err
 	}
 	if err := c.admitDevice(Device{
@@ -288,9 +283,13 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 	return redemption(member, "", c.admitsConfined(v)), c.write(`UPDATE strand_invitations SET member = ?2, device = ?3 WHERE id = ?1`, v.ID, member, c.Actor.String())
 }
 
-// replaceAdmin ends the personal keys of the device that made an admin's recovery key. Removing it is left to its successor, which
+// replaceAdmin ends the personal keys of the device that made v, if that is an admin's recovery key. Removing it is left to its successor, which
 // may first have to take over from it, unless that keeps no copy: a browser makes no second commit.
-func (c *change) replaceAdmin(lost Device) error {
+func (c *change) replaceAdmin(v Invitation) error {
+	if v.Kind != Recovery {
+		return nil
+	}
+	lost := c.Devices.Get(v.IssuerDevice)
 	if err := cmp.Or(c.handOn(lost.ID), c.endKeysOf(Target{lost.Member, lost.ID})); err != nil || !c.JoinsWithoutCopy || lost.Storage || c.Seated(lost.ID) {
 		return err
 	}
