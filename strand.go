@@ -125,6 +125,7 @@ func (s *Strand) mayOnlyRead() bool {
 }
 
 // Query runs one read-only statement. It is fresh unless given [Stale] or [Remote].
+// On a replica that is far behind, it waits only if its answer has changed: see [Stamp].
 func (s *Strand) Query(ctx context.Context, query Statement, opts ...Option) (*Result, error) {
 	return lastResult(s.read(ctx, []Statement{query}, gather(opts)))
 }
@@ -165,7 +166,7 @@ func (s *Strand) read(ctx context.Context, statements []Statement, o options) (R
 			results = append(results, result)
 		}
 		return nil
-	}, func(read *options) { read.stale, read.queued = o.stale, o.queued })
+	}, func(read *options) { read.stale, read.queued, read.ShownAtEnd = o.stale, o.queued, true })
 	if err != nil {
 		return Reply{Stamp: stamp}, err
 	}

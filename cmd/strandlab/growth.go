@@ -115,7 +115,8 @@ func (g growth) follow(ctx context.Context, p *crowd.Part, keepsUp func(*crowd.S
 	return p.Meet(ctx, inPlace)
 }
 
-var lastMessage = strandline.SQL("SELECT coalesce(max(id), 0) FROM message")
+// lastMessage waits for the replica, as any read does that asks for its position.
+var lastMessage = strandline.SQL("SELECT coalesce(max(id), 0) FROM message WHERE strand_position() > 0")
 
 // write returns the position at which it had done.
 func (sp spurt) write(ctx context.Context, p *crowd.Part, s *crowd.Seat) (end strandline.Position, err error) {

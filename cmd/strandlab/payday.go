@@ -287,6 +287,6 @@ func showBalance(ctx context.Context, s *crowd.Seat) error {
 	defer release()
 	ctx, cancel := context.WithTimeout(ctx, load.Patience)
 	defer cancel()
-	_, err := s.DB().Query(ctx, strandline.SQL("SELECT balance FROM account WHERE id = ?", s.Member))
+	_, err := s.DB().Query(ctx, strandline.SQL("SELECT balance, strand_position() FROM account WHERE id = ?", s.Member))
 	return err
 }

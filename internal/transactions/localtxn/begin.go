@@ -42,7 +42,7 @@ func (m *Manager) BeginAt(ctx context.Context, h txn.Handle, index uint64) (txn.
 // open starts SQLite on the transaction's reading, unless err says that it got none.
 func (t *transaction) open(ctx context.Context, err error) (txn.Local, error) {
 	if err == nil {
-		t.local, err = t.manager.pool.BeginUntil(ctx, t.reading.Base, t.reading.Env, !t.options.ReadOnly)
+		t.local, err = t.manager.pool.BeginUntil(ctx, t.reading.Base, t.reading.Env, !t.options.ReadOnly || t.old != nil)
 	}
 	if err != nil {
 		t.Release()
@@ -68,7 +68,7 @@ func (t *transaction) beginOnOldReplica(ctx context.Context) bool {
 }
 
 func (t *transaction) beginFresh(ctx context.Context) (txn.Local, error) {
-	m, began := t.manager, time.Now()
+	m, began, first := t.manager, time.Now(), t.KnownIndex() == 0
 	if !t.options.ReadOnly {
 		t.subject = m.retries.Begin()
 	}
@@ -78,6 +78,9 @@ func (t *transaction) beginFresh(ctx context.Context) (txn.Local, error) {
 	}
 	if !t.options.ReadOnly && m.replica.State().Index < needs {
 		m.noteFeedWait()
+	}
+	if t.options.ShownAtEnd && first && t.beginOldRead(ctx, began, needs) {
+		return t.open(ctx, nil)
 	}
 	for {
 		went, place := t.goBehind(ctx, needs)

@@ -17,6 +17,9 @@ import (
 )
 
 func (t *transaction) Finish(ctx context.Context, commit bool) (txn.Receipt, error) {
+	if t.old != nil {
+		return t.finishOldRead(ctx, commit)
+	}
 	if err := t.Err(); failure.BeginAgain(err) {
 		return txn.Receipt{}, err
 	}

@@ -40,8 +40,8 @@ type Manager struct {
 	waited atomic.Pointer[time.Time]
 	// placed is when a verdict last passed through PlaceFailure.
 	placed atomic.Pointer[time.Time]
-	// missed is the latest index that the replica failed to reach in time.
-	missed atomic.Pointer[miss]
+	// missed is the latest index that the replica failed to reach in time for a transaction, and readMissed for a read.
+	missed, readMissed atomic.Pointer[miss]
 }
 
 // New returns a Manager whose background work ends with the strand.

@@ -19,26 +19,37 @@ type oldState struct {
 }
 
 // goBehind sends a transaction to a voter if the replica is far from a read index, and reports whether it did.
-// One that can only read waits instead, so that its position says how fresh it is. place is as for [txn.Handle.GoBehind].
+// One that can only read waits instead, since its answers may be large. place is as for [txn.Handle.GoBehind].
 func (t *transaction) goBehind(ctx context.Context, readIndex uint64) (went bool, place <-chan struct{}) {
 	m := t.manager
 	if t.options.ReadOnly || !m.strand.Verified() || m.reaches(ctx, readIndex, false) {
 		return false, nil
 	}
-	reading, err := m.reader.Stale(ctx, 0)
-	if err != nil {
+	reading := m.oldReading(ctx)
+	if reading == nil {
 		return false, nil
 	}
-	if reading.Snapshot.History() == m.strand.History() {
-		if tx, err := m.pool.BeginUntil(ctx, reading.Base, reading.Env, true); err == nil {
-			if place = t.GoBehind(readIndex, reading.Env, &oldState{reading, tx}); place == nil {
-				return true, nil
-			}
-			tx.Close()
+	if tx, err := m.pool.BeginUntil(ctx, reading.Base, reading.Env, true); err == nil {
+		if place = t.GoBehind(readIndex, reading.Env, &oldState{reading, tx}); place == nil {
+			return true, nil
 		}
+		tx.Close()
 	}
 	reading.Release()
 	return false, place
+}
+
+// oldReading returns the replica as it is, or nil unless that is an earlier state of the voters' history.
+func (m *Manager) oldReading(ctx context.Context) *Reading {
+	reading, err := m.reader.Stale(ctx, 0)
+	if err != nil {
+		return nil
+	}
+	if reading.Snapshot.History() != m.strand.History() {
+		reading.Release()
+		return nil
+	}
+	return reading
 }
 
 var errPlaceFreed = errors.New("a transaction from behind has ended")

@@ -39,13 +39,21 @@ type transaction struct {
 	asked *question
 	// woken says that the entries which the replica lacked were asked for at that moment too.
 	woken bool
+	// old is set if it only reads, on a replica that is behind.
+	old *oldRead
 }
 
 func (t *transaction) Record() *programs.Record { return &t.local.Record }
-func (t *transaction) Stamp() txn.Stamp         { return t.reading.Stamp() }
 func (t *transaction) Ahead() bool              { return t.ahead }
 func (t *transaction) Ran() bool                { return t.ran }
 func (t *transaction) Tables() []string         { return t.local.Tables() }
+
+func (t *transaction) Stamp() txn.Stamp {
+	if t.old != nil {
+		return t.old.stamp(t.reading)
+	}
+	return t.reading.Stamp()
+}
 
 func (t *transaction) Describe(ctx context.Context, sql string) (programs.Description, error) {
 	return t.local.Describe(ctx, sql, engine.Budget{})

@@ -44,6 +44,8 @@ const (
 type Options struct {
 	Level    Level
 	ReadOnly bool
+	// ShownAtEnd says that a read-only transaction is retried, and that its caller uses nothing of it until it has ended.
+	ShownAtEnd bool
 	// Declared says that a Fresh transaction means to write, so that the leader is readied for that as it begins.
 	Declared bool
 	// First is the first query of an optimistic transaction, if that is known.
