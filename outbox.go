@@ -45,6 +45,10 @@ type Write struct {
 	Expires    time.Time   `json:"expires,omitzero"`
 }
 
+// Omitted takes the place of an argument of over 4 KiB in a list of writes. If a write's statements still pass 64 KiB, its last
+// has only the start of its text, and one Omitted for all the rest. As an argument it is [ErrInvalid].
+type Omitted = programs.Omitted
+
 // Queue puts a one-shot transaction in the outbox, on disk, and returns its id. It works offline, and refuses SQL that can't parse.
 // Queued writes run in order, and a rejection doesn't block later ones. It takes [Key], [Expires] and [ForeignKeysOff].
 func (s *Strand) Queue(ctx context.Context, statements []Statement, opts ...Option) (id string, err error) {
@@ -65,10 +69,19 @@ func (s *Strand) Queue(ctx context.Context, statements []Statement, opts ...Opti
 }
 
 // Outbox lists the writes that have not been dismissed, oldest first. If a recovery loses the commit of one that has,
-// it is listed again as MaybeUndone, without its statements.
+// it is listed again as MaybeUndone, without its statements. Large arguments are [Omitted]: [Strand.OutboxEntry] has them.
 func (s *Strand) Outbox() ([]Write, error) {
 	writes, err := s.strand().Outbox().List()
 	return convert(writes, writeOf), err
+}
+
+// OutboxEntry returns one write of the outbox, with all its statements and arguments.
+func (s *Strand) OutboxEntry(id string) (Write, error) {
+	w, err := s.strand().Outbox().Get(id)
+	if err != nil {
+		return Write{}, err
+	}
+	return writeOf(w), nil
 }
 
 // WatchOutbox yields the outbox at once, and again whenever it changes, until ctx ends or after an error.
@@ -108,10 +121,9 @@ func (s *Strand) Dismiss(id string) error {
 }
 
 func writeOf(w outbox.Write) Write {
-	statements, _ := programs.DecodeOneShot(w.Program) // a transaction that was in doubt has none
 	write := Write{
 		ID: w.ID, State: WriteState(w.State), Position: w.Position, Key: w.Key, QueuedAt: w.QueuedAt, Expires: w.Expires,
-		Statements: convert(statements, func(s programs.Statement) Statement { return Statement(s) }),
+		Statements: convert(w.Statements(), func(s programs.Statement) Statement { return Statement(s) }),
 	}
 	if reason := failure.From(w.Reason); reason != nil {
 		write.Code, write.Reason, write.CommittedAt = reason.Code, reason.Message, reason.CommittedAt

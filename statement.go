@@ -79,6 +79,9 @@ func (s Statement) bind() (bound programs.Statement, err error) {
 const timeFormat = "2006-01-02T15:04:05.000000000Z"
 
 func sqlValue(arg any) (any, error) {
+	if _, omitted := arg.(Omitted); omitted {
+		return nil, errors.New("a list of the outbox has left it out: fetch the write by its id, and use those statements")
+	}
 	value, err := driver.DefaultParameterConverter.ConvertValue(arg)
 	switch v := value.(type) {
 	case time.Time:

@@ -36,7 +36,8 @@ type Write struct {
 }
 
 // StatementsJSON lists what was queued: each statement's "sql" and "args". Values are as in the JSON API: a float
-// always has a point or an exponent, and a blob is {"base64": …}.
+// always has a point or an exponent, and a blob is {"base64": …}. In a write from a list, a large argument is
+// {"omitted": bytes}: [Strand.OutboxEntry] has it.
 func (w *Write) StatementsJSON() (string, error) {
 	listed := make([]jsonapi.Statement, len(w.statements))
 	for i, s := range w.statements {
@@ -84,6 +85,15 @@ func (s *Strand) Outbox() (*Outbox, error) {
 		return nil, coded(err)
 	}
 	return &Outbox{writes}, nil
+}
+
+// OutboxEntry returns one write, with all its statements and arguments.
+func (s *Strand) OutboxEntry(id string) (*Write, error) {
+	w, err := s.strand.OutboxEntry(id)
+	if err != nil {
+		return nil, coded(err)
+	}
+	return writeOf(w), nil
 }
 
 // Await waits until a write is committed or rejected. Call it with the [ErrorID] of an unknown_outcome, even after a

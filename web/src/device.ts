@@ -142,6 +142,9 @@ export class Device {
   /** Lists the writes that have not been dismissed, oldest first. */
   outbox(): Promise<Write[]> { return this.#connection.call('outbox', {}) }
 
+  /** Gives one write, with the large arguments that a list leaves out. */
+  outboxEntry(id: string): Promise<Write> { return this.#connection.call('outboxEntry', { id }) }
+
   /** Shows the outbox, and again whenever it changes. It returns the function that ends that. */
   watchOutbox(show: (writes: Write[]) => unknown, options: WatchOptions = {}): () => void {
     return this.#listen('watchOutbox', {}, options, show)

@@ -34,6 +34,7 @@ export interface Operations {
   forget: { args: { name: string }, result: null }
   queue: { args: { statements: readonly Statement[], key?: string, expires?: Date }, result: string }
   outbox: { args: object, result: Write[] }
+  outboxEntry: { args: { id: string }, result: Write }
   watchOutbox: { args: object, event: Write[], result: null }
   verdict: { args: { id: string }, result: Write }
   cancel: { args: { id: string }, result: null }

@@ -58,6 +58,7 @@ export interface Write {
    * That says nothing of an attempt by another device.
    */
   unsent: boolean
+  /** In a list, an argument of over 4 KiB is `{ omitted: bytes }`, which can't be queued again: `outboxEntry` has it. */
   statements: Required<BoundStatement>[]
   key?: string
   /** That of its commit. */

@@ -33,6 +33,10 @@ var deviceOperations = map[string]func(*light.Device, call) (any, error){
 		writes, err := d.Outbox().List()
 		return writesTo(d, writes), err
 	},
+	"outboxEntry": func(d *light.Device, c call) (any, error) {
+		w, err := d.Outbox().Get(textIn(c.args, "id"))
+		return writeTo(d, w), err
+	},
 	"verdict": func(d *light.Device, c call) (any, error) {
 		w, err := d.Outbox().Await(c.ctx, textIn(c.args, "id"))
 		return writeTo(d, w), err

@@ -170,6 +170,8 @@ func valueTo(value any) any {
 	switch v := value.(type) {
 	case []byte:
 		return bytesTo(v)
+	case programs.Omitted:
+		return object{"omitted": v.Bytes}
 	case int64:
 		if v > maxSafe || v < -maxSafe {
 			return bigInt.Invoke(strconv.FormatInt(v, 10))
@@ -235,13 +237,12 @@ func writesTo(d *light.Device, writes []outbox.Write) []any {
 }
 
 func writeTo(d *light.Device, w outbox.Write) object {
-	statements, _ := programs.DecodeOneShot(w.Program) // a transaction that was in doubt has none
 	if strings.HasPrefix(w.Key, wire.AutomaticKey) {
 		w.Key = ""
 	}
 	return object{
 		"id": w.ID, "state": string(w.State), "position": unlessZero(w.Position), "reason": failureTo(w.Reason), "key": unlessZero(w.Key),
-		"statements": listTo(statements, statementTo), "queuedAt": timeTo(w.QueuedAt), "expires": timeTo(w.Expires), "unsent": d.Outbox().Unsent(w),
+		"statements": listTo(w.Statements(), statementTo), "queuedAt": timeTo(w.QueuedAt), "expires": timeTo(w.Expires), "unsent": d.Outbox().Unsent(w),
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -51,6 +52,8 @@ type Write struct {
 	Program           []byte
 	Key               string
 	QueuedAt, Expires time.Time
+	// abridged takes the place of Program in a list.
+	abridged []programs.Statement
 }
 
 // Options configure an Outbox.
@@ -124,6 +127,8 @@ type Outbox struct {
 	savedRestore uint64
 	// dismissed is replaced only under writing. It may be nil.
 	dismissed atomic.Pointer[dismissals]
+	// abridged is replaced by each list. It may be nil.
+	abridged atomic.Pointer[abridgements]
 	// drainBegan is when Drain was last called.
 	drainBegan atomic.Pointer[time.Time]
 
@@ -431,18 +436,7 @@ func (o *Outbox) announce() error {
 	return err
 }
 
-// List returns every write that has not been dismissed, oldest first, after the dismissed ones that a recovery has lost.
-func (o *Outbox) List() (writes []Write, err error) {
-	for _, d := range o.dismissals().where(isLost) {
-		if _, entry, _ := o.withID(idOf(d.GetWrite())); entry == nil { // awaiting a doubt can enter it anew
-			writes = append(writes, showLost(d))
-		}
-	}
-	err = o.eachWhole(func(w *wire.QueuedWrite) { writes = append(writes, o.show(w)) })
-	return writes, err
-}
-
-// Get returns one write.
+// Get returns one write, whole.
 func (o *Outbox) Get(id string) (Write, error) {
 	ordinal, w, err := o.find(id)
 	if err == nil {

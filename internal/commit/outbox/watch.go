@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/programs"
 )
 
 // A watcher is given the whole list each time, so one that was told of every change would cost the square of the writes.
@@ -21,7 +22,7 @@ func (o *Outbox) Watch(ctx context.Context, show func([]Write) bool) error {
 		writes, err := o.List()
 		var rest time.Duration
 		for _, w := range writes {
-			rest += restPerWrite + time.Duration(len(w.Program))*restPerByte
+			rest += restPerWrite + time.Duration(programs.SizeOf(w.abridged))*restPerByte
 		}
 		rested := time.Now().Add(rest)
 		if err != nil || !show(writes) {

@@ -69,6 +69,7 @@ func (s *Server) jsonRoutes() map[string]handler {
 
 		"GET" + strand + "/outbox":              outbox,
 		"POST" + strand + "/outbox":             s.admitted(with(queue)),
+		"GET" + strand + "/outbox/{id}":         outboxEntry,
 		"GET" + strand + "/outbox/{id}/outcome": s.await,
 		"POST" + strand + "/outbox/{id}/cancel": cancelWrite,
 		"DELETE" + strand + "/outbox/{id}":      dismiss,

@@ -156,6 +156,11 @@ func outbox(_ context.Context, c call) (any, error) {
 	}), nil
 }
 
+func outboxEntry(_ context.Context, c call) (any, error) {
+	write, err := c.strand.OutboxEntry(c.PathValue("id"))
+	return presentWrite(write), err
+}
+
 func (s *Server) await(ctx context.Context, c call) (any, error) {
 	ctx, cancel := s.untilStopping(ctx)
 	defer cancel()

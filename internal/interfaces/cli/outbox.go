@@ -16,7 +16,7 @@ import (
 
 func (a *app) outboxCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "outbox NAME [cancel|dismiss|wait ID]",
+		Use:   "outbox NAME [cancel|dismiss|show|wait ID]",
 		Short: "List queued writes and their outcomes",
 		Long: `Lists the writes made with "sql --queue", and those whose outcome was unknown. Each ends
 committed, exactly once, or rejected with a reason, and stays listed until it is dismissed.
@@ -24,9 +24,10 @@ One whose key was past its life ends spent: it was not run, but an earlier attem
 
   cancel ID    asks that it be rejected, which may come too late
   dismiss ID   drops a settled write from the list
+  show ID      gives one write; with --json, also the large arguments that the list leaves out
   wait ID      waits until it is settled`,
-		Args:              listOrEdit("ID", "cancel", "dismiss", "wait"),
-		ValidArgsFunction: a.completing(strandNames, words("cancel", "dismiss", "wait"), writeIDs),
+		Args:              listOrEdit("ID", "cancel", "dismiss", "show", "wait"),
+		ValidArgsFunction: a.completing(strandNames, words("cancel", "dismiss", "show", "wait"), writeIDs),
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
 			if len(args) == 1 {
 				return a.listOutbox(ctx, s)
@@ -90,6 +91,12 @@ func (a *app) editOutbox(ctx context.Context, s *client.Strand, name, verb, id s
 			return err
 		}
 		return a.tell(object{"id": id}, "Dismissed.")
+	case "show":
+		w, err := s.OutboxEntry(ctx, id)
+		if err != nil {
+			return err
+		}
+		return a.tell(w, "%s: %s", gist(w), outcome(w))
 	default:
 		w, err := s.Await(ctx, id)
 		if err != nil {

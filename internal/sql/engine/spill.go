@@ -34,6 +34,12 @@ func (t TempSpace) NewSpill(what string, base pages.Source, count uint32) *Spill
 // Count implements [pages.Source].
 func (s *Spill) Count() uint32 { return s.count }
 
+// Has reports whether it changes a page.
+func (s *Spill) Has(n uint32) bool {
+	_, ok := s.slots[n]
+	return ok
+}
+
 // Read implements [pages.Source].
 func (s *Spill) Read(n uint32, dst *pages.Page) (err error) {
 	switch at, ok := s.slots[n]; {

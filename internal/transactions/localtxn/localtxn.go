@@ -57,7 +57,10 @@ func New(reader *Reader, submitter *txn.Submitter, own *OwnWrites) *Manager {
 }
 
 // Close waits for the background work, which must have been told to end.
-func (m *Manager) Close() { m.chaining.Close() }
+func (m *Manager) Close() {
+	m.chaining.Close()
+	m.forecasts.close()
+}
 
 // ReadIndex is [Reader.ReadIndex].
 func (m *Manager) ReadIndex(ctx context.Context) (uint64, error) { return m.reader.ReadIndex(ctx) }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -16,15 +17,21 @@ import (
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
-// maxForecastPages bounds the memory that the queued writes' pages take.
-const maxForecastPages = 64 << 20 / pages.Size
+const (
+	// maxQueuedPages bounds the pages that one queued write changes, which are in memory while it runs.
+	maxQueuedPages = 64 << 20 / pages.Size
+	// Once the writes have changed more than maxForecastPages, those go to a file.
+	maxForecastPages = 32 << 20 / pages.Size
+)
 
 // forecast is what a snapshot would become if the device's queued writes ran on it now. It never changes.
 type forecast struct {
 	epoch, index uint64      // of the snapshot
 	writes       []outbox.ID // that were considered
 	included     int         // those of them that ran and succeeded
-	changes      pages.Changes
+	// changes are on top of spilled, which is on top of the snapshot.
+	changes pages.Changes
+	spilled *spilled
 	// name keeps its connections apart from those of every other state, since a queued write may change the schema.
 	name uint64
 	// toldTime, unless zero, is the time that the first of the writes to ask was told, and took is how long they all ran.
@@ -41,11 +48,44 @@ func (o *forecast) holdsAt(now time.Time) bool {
 	return o.toldTime.IsZero() || now.Unix() == o.toldTime.Unix() && now.Sub(o.toldTime) <= forecastRest*o.took
 }
 
+// on returns the forecast's pages, given those of its snapshot.
+func (o *forecast) on(snapshot pages.Source) pages.Source {
+	return pages.Overlay{Base: o.spilled.on(snapshot), Changes: o.changes}
+}
+
 // forecasts keeps the latest forecast, so that a read runs only the writes that were queued since the one before.
 type forecasts struct {
 	// running is held while queued writes run, which can take minutes.
 	running task.LongLock
-	latest  *forecast
+
+	mu     sync.Mutex
+	latest forecast
+	closed bool
+}
+
+// take returns the latest, with a use of what it has spilled.
+func (f *forecasts) take() forecast {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.latest.spilled.retain()
+	return f.latest
+}
+
+func (f *forecasts) keep(o forecast) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.closed {
+		o.spilled.retain()
+		f.latest.spilled.release()
+		f.latest = o
+	}
+}
+
+func (f *forecasts) close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.latest.spilled.release()
+	f.latest, f.closed = forecast{}, true
 }
 
 // readQueued is a stale read, with the queued writes that the snapshot lacks run on top of it.
@@ -71,9 +111,9 @@ func (m *Manager) readQueued(ctx context.Context) (*Reading, error) {
 		}
 		return nil, err
 	}
-	r.followsClock = !o.toldTime.IsZero()
+	r.followsClock, r.spilled = !o.toldTime.IsZero(), o.spilled
 	if r.Queued = o.included; o.included > 0 {
-		r.Base.Epoch, r.Base.Pages = o.name, pages.Overlay{Base: r.Base.Pages, Changes: o.changes}
+		r.Base.Epoch, r.Base.Pages = o.name, o.on(r.Base.Pages)
 	}
 	return r, nil
 }
@@ -93,6 +133,7 @@ func (t *transaction) Outdated() func() bool {
 	return func() bool { return clock || m.strandTime().UnixMilli() > expiresMs }
 }
 
+// forecastOn gives its caller a use of what the forecast has spilled.
 func (m *Manager) forecastOn(ctx context.Context, r *Reading, writes []outbox.Prospect) (_ *forecast, err error) {
 	writes = slices.DeleteFunc(writes, func(w outbox.Prospect) bool {
 		return w.GetVerdict() != nil && w.GetVerdict().GetPosition() <= r.Env.Position
@@ -105,33 +146,37 @@ func (m *Manager) forecastOn(ctx context.Context, r *Reading, writes []outbox.Pr
 		return nil, err
 	}
 	defer m.forecasts.running.Unlock()
-	o := m.forecasts.latest
-	if o == nil || o.epoch != r.Base.Epoch || o.index != r.Base.Index || !o.holdsAt(r.Env.Now) ||
+	o := m.forecasts.take()
+	if o.changes.Pages == nil || o.epoch != r.Base.Epoch || o.index != r.Base.Index || !o.holdsAt(r.Env.Now) ||
 		len(o.writes) > len(names) || !slices.Equal(o.writes, names[:len(o.writes)]) {
-		o = &forecast{epoch: r.Base.Epoch, index: r.Base.Index, changes: pages.Changes{Count: r.Base.Pages.Count(), Pages: map[uint32]*pages.Page{}}}
+		o.spilled.release()
+		o = forecast{epoch: r.Base.Epoch, index: r.Base.Index, changes: pages.Changes{Count: r.Base.Pages.Count(), Pages: map[uint32]*pages.Page{}}}
+		m.forecasts.keep(o) // so that the old one's memory and files are free for this
 	}
-	if len(o.writes) < len(names) {
-		if o, err = m.runQueued(ctx, r, *o, writes[len(o.writes):]); err != nil {
+	for rest := writes[len(o.writes):]; len(rest) > 0; {
+		if rest, err = m.runQueued(ctx, r, &o, rest); err != nil {
+			o.spilled.release()
 			return nil, err
 		}
-		o.writes = names
 	}
-	m.forecasts.latest = o
-	return o, nil
+	o.writes = names
+	m.forecasts.keep(o)
+	return &o, nil
 }
 
 var errDismissed = errors.New("a queued write has left the outbox since it was listed")
 
 // runQueued runs more writes on top of o, as the leader would. One that fails is left out, and doesn't block the rest.
-func (m *Manager) runQueued(ctx context.Context, r *Reading, o forecast, writes []outbox.Prospect) (*forecast, error) {
-	writer, err := m.pool.NewWriter(pages.Overlay{Base: r.Base.Pages, Changes: o.changes})
+// It stops once their pages must go to a file, and returns those that it has yet to run.
+func (m *Manager) runQueued(ctx context.Context, r *Reading, o *forecast, writes []outbox.Prospect) (rest []outbox.Prospect, _ error) {
+	writer, err := m.pool.NewWriter(o.on(r.Base.Pages))
 	if err != nil {
 		return nil, err
 	}
 	defer writer.Close()
 	verdicts, env := sequencer.VerdictsIn(writer, r.Snapshot.Roster, r.Env), r.Env
-	for _, prospect := range writes {
-		w, err := m.submitter.Outbox.Whole(prospect)
+	for rest = writes; len(rest) > 0 && len(o.changes.Pages)+writer.Dirty() <= maxForecastPages; rest = rest[1:] {
+		w, err := m.submitter.Outbox.Whole(rest[0])
 		switch {
 		case err != nil:
 			return nil, err
@@ -149,7 +194,7 @@ func (m *Manager) runQueued(ctx context.Context, r *Reading, o forecast, writes 
 		m.reader.Freshen(&env)
 		env.Position = r.Env.Position + uint64(o.included)
 		budget := sequencer.Budget
-		budget.MaxDirtyPages, budget.ProvesSuspects = maxForecastPages, true
+		budget.MaxDirtyPages, budget.ProvesSuspects = maxQueuedPages, true
 		began := time.Now()
 		outcome := writer.RunUntil(ctx, env, w.GetTransaction().GetProgram(), budget)
 		if o.took += time.Since(began); outcome.ToldTime && o.toldTime.IsZero() {
@@ -158,8 +203,8 @@ func (m *Manager) runQueued(ctx context.Context, r *Reading, o forecast, writes 
 		switch {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
-		case outcome.OutOfPages || len(o.changes.Pages)+writer.Dirty() > maxForecastPages:
-			return nil, failure.New(failure.TooLarge, "the queued writes change over %d MiB, which is too much to show in a read", maxForecastPages*pages.Size>>20)
+		case outcome.OutOfPages:
+			return nil, failure.New(failure.TooLarge, "a queued write changes over %d MiB, which is too much to show in a read", maxQueuedPages*pages.Size>>20)
 		case outcome.Wrote:
 			o.included++
 		case failure.IsShortage(outcome.Err), outcome.Err != nil && failure.From(outcome.Err).Code == failure.Internal:
@@ -169,5 +214,12 @@ func (m *Manager) runQueued(ctx context.Context, r *Reading, o forecast, writes 
 	added, _ := writer.Cut()
 	o.changes, o.name = pages.Changes{Count: added.Count, Pages: maps.Clone(o.changes.Pages)}, ids.Nonce()
 	maps.Copy(o.changes.Pages, added.Pages)
-	return &o, nil
+	if len(o.changes.Pages) <= maxForecastPages {
+		return rest, nil
+	}
+	top, err := m.spill(o.spilled, o.changes)
+	if err == nil {
+		o.spilled = top
+	}
+	return rest, err
 }

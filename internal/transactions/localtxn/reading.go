@@ -20,10 +20,15 @@ type Reading struct {
 	expiresMs int64
 	// followsClock says that what one of them does may depend on the time.
 	followsClock bool
+	// spilled has some of their pages.
+	spilled *spilled
 }
 
 // Release lets go of the snapshot.
-func (r *Reading) Release() { r.Snapshot.Release() }
+func (r *Reading) Release() {
+	r.Snapshot.Release()
+	r.spilled.release()
+}
 
 // Stamp labels what the reading shows.
 func (r *Reading) Stamp() txn.Stamp {

@@ -196,6 +196,7 @@ func (d *Troubled) Calls() (first, last map[string]func(context.Context) error) 
 		"DraftRecoveryKey":  func(c) error { d.DraftRecoveryKey(); return nil },
 		"CommitRecoveryKey": func(ctx c) error { return errOf(d.CommitRecoveryKey(ctx, d.DraftRecoveryKey())) },
 		"Outbox":            func(c) error { return errOf(d.Outbox()) },
+		"OutboxEntry":       func(c) error { return errOf(d.OutboxEntry(settled)) },
 		"Query":             func(ctx c) error { return errOf(d.Query(ctx, strandline.SQL(balance))) },
 		"Queue":             func(ctx c) error { return errOf(d.Queue(ctx, Statements(pay))) },
 		"Recover":           func(ctx c) error { return errOf(d.Recover(ctx)) },

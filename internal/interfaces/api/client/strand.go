@@ -62,6 +62,11 @@ func (s *Strand) Outbox(ctx context.Context) ([]Write, error) {
 	return reply.Writes, err
 }
 
+// OutboxEntry returns one write, with the arguments that a list leaves out.
+func (s *Strand) OutboxEntry(ctx context.Context, id string) (Write, error) {
+	return call[Write](ctx, s.client, http.MethodGet, s.path+"/outbox/"+url.PathEscape(id), nil)
+}
+
 // WatchOutbox yields the outbox at once and whenever it changes, until ctx ends or after an error.
 func (s *Strand) WatchOutbox(ctx context.Context) iter.Seq2[jsonapi.Outbox, error] {
 	return follow[jsonapi.Outbox](ctx, s.client, http.MethodGet, s.path+"/outbox", nil)

@@ -13,12 +13,14 @@ import (
 	"github.com/go-faster/jx"
 
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
+	"github.com/strandline/strandline/internal/sql/programs"
 )
 
 // Values is a row, or positional arguments: each nil, int64, float64, string or []byte.
 //
 // In JSON they keep their types. A float always has a point or an exponent, and a blob is {"base64": "…"}.
 // Text that isn't UTF-8 is {"base64": "…", "text": true}. True and false are read as 1 and 0.
+// A list of the outbox has {"omitted": bytes} for a large argument.
 type Values []any
 
 // Named holds arguments by name, written as [Values] are.
@@ -134,6 +136,8 @@ func encodeValue(e *jx.Encoder, v any) error {
 		}
 	case []byte:
 		encodeBytes(e, v, false)
+	case programs.Omitted:
+		e.Obj(func(e *jx.Encoder) { e.Field("omitted", func(e *jx.Encoder) { e.Int(v.Bytes) }) })
 	default:
 		return fmt.Errorf("a %T is not a SQL value", v)
 	}
@@ -222,6 +226,7 @@ func decodeNumber(d *jx.Decoder) (any, error) {
 
 func decodeBytes(d *jx.Decoder) (any, error) {
 	var blob []byte
+	var omitted programs.Omitted
 	isText := false
 	err := eachField(d, func(name string) (err error) {
 		switch name {
@@ -230,6 +235,8 @@ func decodeBytes(d *jx.Decoder) (any, error) {
 			if encoded, err = d.StrBytes(); err == nil {
 				blob, err = base64.StdEncoding.AppendDecode([]byte{}, encoded)
 			}
+		case "omitted":
+			omitted.Bytes, err = d.Int()
 		case "text":
 			isText, err = d.Bool()
 		default:
@@ -238,6 +245,8 @@ func decodeBytes(d *jx.Decoder) (any, error) {
 		return err
 	})
 	switch {
+	case err == nil && blob == nil && omitted.Bytes > 0:
+		return omitted, nil
 	case err != nil || blob == nil:
 		return nil, errNotValue
 	case isText:
