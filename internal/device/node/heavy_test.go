@@ -19,28 +19,34 @@ import (
 	"github.com/strandline/strandline/internal/strands/strand"
 )
 
-func TestAPhoneCopiesThePagesOfAWriteThatItsMemoryMightNotHold(t *testing.T) {
+func TestAPhoneTakesAWideWriteAsItsChangeAndKeepsNoneOfItInMemory(t *testing.T) {
 	run(t, 1, 1, func(c *cluster) {
 		founder, phone := c.devices[0], c.devices[1]
 		phone.wantCount(strand.Fresh, 0)
 		watcher := phone.strand().Watch()
 		defer watcher.Close()
 		var copying atomic.Bool
+		var mostInMemory int64
 		c.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
 			if e := new(wire.Envelope); from == phone.id && wire.Unmarshal(message, e) == nil && e.GetCall().GetPages() != nil {
 				copying.Store(true)
 			}
 			return oneWay, false
 		})
-		founder.mustExec(increment, "INSERT INTO t SELECT 0, zeroblob(1000000) FROM generate_series(1, 70)")
-		founder.mustExec("UPDATE t SET n = 2 WHERE pad IS NULL")
-		c.converge(2, phone)
-		if status := phone.strand().Status(); !copying.Load() || strings.Contains(strings.Join(status.Warnings, " "), "damaged") {
-			c.Fatal("copied:", copying.Load(), "and warns", status.Warnings)
+		disk := phone.node.Disk()
+		for i, wide := range []string{"INSERT INTO t SELECT 0, zeroblob(1000000) FROM generate_series(1, 70)", "DELETE FROM t WHERE pad IS NOT NULL"} {
+			founder.mustExec(increment, wide)
+			phone.wantCount(strand.Fresh, int64(2*i+1))
+			mostInMemory = max(mostInMemory, disk.Dirty())
+			founder.mustExec("UPDATE t SET n = n + 1 WHERE pad IS NULL")
+			c.converge(int64(2*i+2), phone)
+		}
+		if status := phone.strand().Status(); copying.Load() || mostInMemory > megabyte || strings.Contains(strings.Join(status.Warnings, " "), "damaged") {
+			c.Fatal("copied:", copying.Load(), "held", mostInMemory, "bytes, and warns", status.Warnings)
 		}
 		phone.crash()
 		phone.start()
-		phone.wantCount(strand.Stale, 2)
+		phone.wantCount(strand.Stale, 4)
 	})
 }
 

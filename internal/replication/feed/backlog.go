@@ -85,13 +85,5 @@ func advance(r *replica.Replica, entries []*raftpb.Entry) error {
 		}
 		return pages.ErrHeavy // only these entries don't fit, and the pages of a later state may
 	}
-	if replica.AnyHeavy(entries) { // before it is stored, or each start would apply it
-		return pages.ErrHeavy
-	}
-	// The commit index is written with the entries, so that whatever a reader has seen is replayed after a crash.
-	if err := r.Log().AppendCommitted(entries); err != nil {
-		r.Logger.Warn("the feed could not be stored", "error", err)
-		return err
-	}
-	return r.Apply(entries)
+	return r.Follow(entries)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/engine"
 )
@@ -48,6 +49,13 @@ func (r *Replica) takePrepared(b *wire.Batch) (pages.Changes, bool) {
 
 // Apply advances through committed entries that are already in the log. It keeps those before a failure.
 func (r *Replica) Apply(entries []*raftpb.Entry) error {
+	if err := r.readyToApply(); err != nil {
+		return err
+	}
+	return r.Damage(r.applyAll(entries, r.sync))
+}
+
+func (r *Replica) readyToApply() error {
 	if err := r.CatchUp(); err != nil {
 		return err
 	}
@@ -56,9 +64,6 @@ func (r *Replica) Apply(entries []*raftpb.Entry) error {
 	}
 	if r.State().Diverged {
 		return errDiverged
-	}
-	if err := r.applyAll(entries, r.sync); err != nil {
-		return r.Damage(err)
 	}
 	return nil
 }
@@ -105,11 +110,15 @@ type step struct {
 	saved []uint32
 }
 
+func (r *Replica) stepFrom(state *State, head *store.Snapshot) step {
+	return step{Overlay: pages.Overlay{Base: beforeChange{Snapshot{state, head, r}}, Changes: pages.Changes{Count: head.Count()}}, state: *state}
+}
+
 // applyStep applies as many of the first entries as go together, and returns how many. It keeps those before a failure.
 func (r *Replica) applyStep(entries []*raftpb.Entry, secure func() error) (applied int, err error) {
 	prev, head := r.State(), r.pages.Head()
 	defer head.Release()
-	s := step{Overlay: pages.Overlay{Base: beforeChange{Snapshot{prev, head, r}}, Changes: pages.Changes{Count: head.Count()}}, state: *prev}
+	s := r.stepFrom(prev, head)
 	reshaped := false
 	for ; applied < len(entries) && !reshaped && !s.borrowed && len(s.Changes.Pages) < maxStepPages; applied++ {
 		var next effect

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/disk/pages"
@@ -115,6 +117,58 @@ func TestAHeavyEntryThatTheDiskRefusesIsAppliedInMemory(t *testing.T) {
 		}
 		check(0, r.checkpoint())
 		h.wantApplied(t, r, false)
+	}
+}
+
+func TestAPowerCutDuringAFollowersHeavyEntryLeavesItWholeOrAbsent(t *testing.T) {
+	h, heavy := heavyHistory(t)
+	disk := vfs.NewCrashableMem()
+	var applying atomic.Bool
+	var cuts []*vfs.MemFS
+	r := quiet(h.open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if applying.Load() && strings.Contains(op.Path, "pages") && (op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync) {
+			cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(2, uint64(len(cuts))))}))
+		}
+		return nil
+	})), "/data"))
+	applying.Store(true)
+	check(0, r.Follow(h.entries[:heavy+1]))
+	applying.Store(false)
+	found := map[bool]bool{}
+	for _, cut := range append(cuts, disk.CrashClone(vfs.CrashCloneCfg{})) {
+		s, o := check(store.Open("/data", store.Options{FS: cut})), r.Options
+		o.Disk = s
+		again := check(Open(o))
+		next := slices.IndexFunc(h.entries, func(e *raftpb.Entry) bool { return e.GetIndex() > again.State().Index })
+		if found[next > heavy] = true; next < heavy || again.log.State().GetCommit() != again.State().Index {
+			t.Fatal("it starts before entry", next, "with the log", again.log.State())
+		}
+		check(0, again.Follow(h.entries[next:]))
+		h.wantApplied(t, again, false)
+		check(0, errors.Join(again.Close(), s.Close()))
+	}
+	if len(found) != 2 {
+		t.Error("every cut left the same:", found)
+	}
+}
+
+func TestAFollowerWhoseDiskRefusesAHeavyEntryNeverAppliesItInMemory(t *testing.T) {
+	h, heavy := heavyHistory(t)
+	failing := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && op.Offset > 10<<20 && strings.Contains(op.Path, ids.Strand{1}.String()) {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	for name, disk := range map[string]vfs.FS{"short": shortDisk{vfs.NewMem(), new(atomic.Bool)}, "failing": failing} {
+		r := quiet(h.open(t, disk, "/data"))
+		if err := r.Follow(h.entries); !errors.Is(err, pages.ErrHeavy) {
+			t.Fatal("on a", name, "disk it gave", err)
+		}
+		check(0, r.reload()) // as a start does
+		if at := r.State().Index; at != h.entries[heavy-1].GetIndex() || r.log.State().GetCommit() != at || r.pages.Dirty() > 1<<20 || !r.State().Usable() {
+			t.Error("on a", name, "disk it is at entry", at, "and holds", r.pages.Dirty(), "bytes")
+		}
 	}
 }
 

@@ -25,7 +25,10 @@ func openLog(disk *store.Store, strand ids.Strand) (*Log, error) {
 // AppendCommitted adds entries that are known to be committed, and records that they are. It keeps those that the log
 // already has, and with them any later ones, which this device may have acknowledged as a voter.
 func (l *Log) AppendCommitted(entries []*raftpb.Entry) error {
-	hard := &raftpb.HardState{Commit: entries[len(entries)-1].Index}
+	return l.appendNew(entries, &raftpb.HardState{Commit: entries[len(entries)-1].Index})
+}
+
+func (l *Log) appendNew(entries []*raftpb.Entry, hard *raftpb.HardState) error {
 	for ; len(entries) > 0 && entries[0].GetIndex() <= l.State().GetLastIndex(); entries = entries[1:] {
 		held, err := l.Entries(entries[0].GetIndex(), entries[0].GetIndex()+1, 0)
 		if err != nil && !isAbsent(err) {

@@ -108,12 +108,12 @@ func (r *Replica) HasTurn(entries []*raftpb.Entry, behind bool) bool {
 	return has
 }
 
-// maxLightPages bounds the pages that one entry may change on a device that could copy them instead.
+// maxLightPages bounds the pages that one entry may change in memory.
 const maxLightPages = 64 << 20 / pages.Size
 
-// AnyHeavy reports whether applying one of the entries may take more memory than a phone has. A copy takes next to none.
-func AnyHeavy(entries []*raftpb.Entry) bool {
-	_, changed := measure(entries)
+// isHeavy reports whether an entry's pages may take more memory than a phone has.
+func isHeavy(e *raftpb.Entry) bool {
+	_, changed := measure([]*raftpb.Entry{e})
 	return changed > maxLightPages
 }
 
