@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 	"github.com/strandline/strandline/internal/lab/bubble"
@@ -63,13 +64,25 @@ func TestARequestThatOutlastsAShutdownIsAnswered(t *testing.T) {
 func TestAChangeOfTheSchemaHasItsOwnTimeAndNoMore(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		change, began := []strandline.Statement{{SQL: "CREATE INDEX i ON t(n)"}}, time.Now()
-		d := due{began.Add(defaultLimit)}
+		d := due{at: began.Add(defaultLimit)}
 		err := d.limit(t.Context(), change, func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
 		if took := time.Since(began); !errors.Is(err, errOvertime) || took != defaultLimit+sequencer.MaxSchemaTime {
 			t.Errorf("after %v: %v", took, err)
 		}
 		if err := d.start(t.Context(), nil, func(context.Context) error { return nil }); err != nil {
 			t.Errorf("its time counted against the next statement: %v", err)
+		}
+	})
+}
+
+func TestOnlyARequestThatHasRunForItsTimeIsTooLarge(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		hang := func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
+		for left, want := range map[time.Duration]failure.Code{defaultLimit: failure.TooLarge, time.Second: failure.Overloaded, -time.Second: failure.Overloaded} {
+			d := due{at: time.Now().Add(left)} // the rest has passed while the node stood still
+			if first, next := d.limit(t.Context(), nil, hang), d.limit(t.Context(), nil, hang); !errors.Is(first, want) || !errors.Is(next, want) {
+				t.Errorf("with %v left: %v, and then %v", left, first, next)
+			}
 		}
 	})
 }

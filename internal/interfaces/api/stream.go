@@ -202,7 +202,7 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 		})
 		if err == nil {
 			s.session.Observe(statement.SQL)
-		} else if errors.Is(err, errOvertime) { // a COMMIT may be on its way
+		} else if errors.Is(err, errOvertime) || errors.Is(err, errStoodStill) { // a COMMIT may be on its way
 			s.abort()
 		}
 	default:

@@ -120,7 +120,7 @@ func shellWord(text string) string {
 // fail reports the error that ended a command, and returns the exit status.
 func (a *app) fail(cmd *cobra.Command, err error) int {
 	strand := ""
-	if strings.Contains(cmd.Use, "NAME") {
+	if all, _ := cmd.Flags().GetBool("all"); strings.Contains(cmd.Use, "NAME") && !all { // which takes the name's place
 		strand = cmd.Flags().Arg(0)
 	}
 	p, status := describe(err, strand), exitFailed

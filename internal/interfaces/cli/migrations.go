@@ -93,8 +93,9 @@ func (a *app) migrateAll(ctx context.Context, node *client.Client, migrations []
 		failed = skipped
 	}
 	if len(failed) > 0 {
-		return failure.New(failure.Code(failed[0].Code), "%d of %s failed, and %d migrated. In %s: %s",
+		err := failure.New(failure.Code(failed[0].Code), "%d of %s failed, and %d migrated. In %s: %s",
 			len(failed), screen.Count(len(results), "strand"), changed, failed[0].Strand, failed[0].Reason)
+		return withHint(err, describe(err, failed[0].Strand).Hint)
 	}
 	if len(skipped) > 0 {
 		a.note("Skipped %s. In %s: %s", screen.Count(len(skipped), "strand"), skipped[0].Strand, skipped[0].Reason)
