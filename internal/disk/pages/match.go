@@ -20,6 +20,8 @@ const (
 	followsWithin = 16
 	// A page counts as rewritten once copies from within itself leave more than this many bytes to send.
 	rewrittenAbove = 192
+	// Rows may have moved to other pages once a delta rewrites minMoved of them, and one in so many of all that it changes.
+	minMoved = 32
 	// pointersEnd bounds the array of two-byte cell pointers at the front of a b-tree page.
 	// An insert shifts it, so nearby offsets are tried there.
 	pointersEnd = Size / 4
@@ -69,11 +71,26 @@ func (m *matcher) prepare(fresh []*Page) {
 		m.ends = append(m.ends, len(m.edits))
 	}
 	if len(rewritten) > 0 {
+		rewritten = m.withEmptied(rewritten, fresh)
 		for i := len(fresh); i < len(m.old); i++ { // a parcel's pages
 			rewritten = append(rewritten, i)
 		}
 		m.buildIndex(rewritten)
 	}
+}
+
+// withEmptied adds the pages that have been emptied, if enough were rewritten for their bytes to have moved there,
+// as they do when a table is rebuilt.
+func (m *matcher) withEmptied(rewritten []int, fresh []*Page) []int {
+	if len(rewritten) < max(minMoved, len(fresh)/minMoved) {
+		return rewritten
+	}
+	for i, page := range fresh {
+		if *page == zero {
+			rewritten = append(rewritten, i)
+		}
+	}
+	return rewritten
 }
 
 // spell adds the spellings of some pages to a body, until that is over its limit. Copies of m may spell at once.
@@ -112,6 +129,7 @@ func isUnlike(page, old *Page) bool {
 func (m *matcher) buildIndex(rewritten []int) {
 	rewritten = slices.DeleteFunc(rewritten, func(i int) bool { return m.old[i] == &zero })
 	stride := min(max(len(rewritten)*Size/denseWindows, minStride), maxStride)
+	stride = max(stride, len(rewritten)/(1<<maxIndexBits/Size)) // or later pages would push the first out
 	size := min(bits.Len(uint(len(rewritten)*Size/stride))+1, maxIndexBits)
 	m.shift = uint(64 - size)
 	m.index = slices.Grow(m.index[:0], 1<<size)[:1<<size]
