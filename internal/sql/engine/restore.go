@@ -21,13 +21,15 @@ import (
 
 // A restore is one transaction that makes a strand's own tables equal to a file's, and leaves the system's alone.
 // If the file fits a transaction, it drops everything and builds it again, which is right whatever has just committed.
-// Otherwise it changes only the rows that differ from a snapshot, which is right only if nothing has committed since.
+// Otherwise it changes only the rows that differ from a snapshot, which is right only if nothing has committed since: see [mirror].
 
 const (
 	// maxRebuiltPages is the largest strand whose tables a restore drops. Dropping overwrites every page.
 	maxRebuiltPages = 256 << 20 / pages.Size
 	// maxRowsPerStep and maxArgsPerStep bound one statement of a restore.
 	maxRowsPerStep, maxArgsPerStep = 100, 30_000
+	// roomForCommit is the disk that a restore may need for its commit. With less, it keeps no copy for a second attempt.
+	roomForCommit = 4 * programs.MaxProgram
 
 	overtaken = "the strand changed while the restore was being prepared"
 )
@@ -73,6 +75,8 @@ type RestoreFile struct {
 	origin
 	// Refusal is why the strand doesn't take its claim, or nil. The caller sets it for [RestoreFile.Program].
 	Refusal error
+	// mirror, unless nil, is what the last program was made from.
+	mirror *mirror
 }
 
 // Claim returns what the file says of its commits, even as a dump or after an edit.
@@ -97,23 +101,47 @@ func (b *RestoreFile) wanted() string { return filepath.Join(b.dir, "wanted") }
 func (b *RestoreFile) Close() error { return os.RemoveAll(b.dir) }
 
 // Program returns the restore as a program, given the strand's state at a position.
-func (b *RestoreFile) Program(ctx context.Context, current pages.Source, position uint64) (program []byte, err error) {
-	held := filepath.Join(b.dir, "held")
-	defer os.Remove(held) // the commit may need its room
-	if err := b.tmp.CheckExport(current); err != nil {
-		return nil, err
-	}
-	if err := Export(ctx, current, held); err != nil {
-		return nil, err
+// A later call mostly takes time only for what has changed since, and for the rows that differ.
+func (b *RestoreFile) Program(ctx context.Context, current pages.Source, position uint64) ([]byte, error) {
+	return b.program(ctx, current, position, b.mirror == nil && current.Count() <= maxRebuiltPages)
+}
+
+func (b *RestoreFile) program(ctx context.Context, current pages.Source, position uint64, mayRebuild bool) (program []byte, err error) {
+	held, earlier := filepath.Join(b.dir, "held"), b.mirror
+	defer func() {
+		if b.mirror == nil {
+			_ = os.Remove(held) // or it goes with its folder
+		}
+	}()
+	if b.mirror = nil; earlier == nil || earlier.follow(ctx, current) != nil { // a fault that lasts shows in the copy too
+		earlier, _ = nil, os.Remove(held) // there may be none
+		if err := b.tmp.Check(int64(current.Count()) * pages.Size); err != nil {
+			return nil, err
+		}
+		if err := copyPages(ctx, current, held); err != nil {
+			return nil, err
+		}
 	}
 	suspect, err := tablesInQuarantine(ctx, current)
 	if err != nil {
 		return nil, err
 	}
 	r := &restore{origin: b.origin, suspect: suspect}
-	if program, err = b.write(ctx, r, held, current.Count() <= maxRebuiltPages, position); errors.Is(err, failure.TooLarge) {
+	if earlier != nil {
+		r.mayDiffer = earlier.suspects
+	}
+	switch program, err = b.write(ctx, r, held, mayRebuild, position); {
+	case errors.Is(err, failure.TooLarge):
+		r.mayDiffer = nil
 		if r.prelude, err = realign(ctx, held, b.wanted(), suspect); err == nil {
 			program, err = b.write(ctx, r, held, false, position)
+		}
+	case err != nil || r.differing == nil || b.tmp.Check(roomForCommit) != nil:
+	case earlier != nil:
+		b.mirror = earlier
+	default:
+		if b.mirror, err = newMirror(ctx, current, held, r.differing); err != nil {
+			b.mirror = nil
 		}
 	}
 	if errors.Is(err, failure.TooLarge) {
@@ -191,10 +219,13 @@ type restore struct {
 	// suspect names the held tables that can't be trusted to differ from the file's only as they seem to.
 	suspect []string
 	// prelude has the statements that make the strand what held is.
-	prelude      []string
-	wanted, held []object
-	steps        programs.StepWriter
-	args         []byte
+	prelude []string
+	// mayDiffer has the only rows that need comparing, of the tables that it names. A patch fills differing likewise,
+	// but leaves out a table without row ids unless that is the same throughout.
+	mayDiffer, differing map[string][]programs.RowRange
+	wanted, held         []object
+	steps                programs.StepWriter
+	args                 []byte
 	// err is the first failure, after which nothing more is written.
 	err error
 }
@@ -234,6 +265,7 @@ func (r *restore) rebuild() ([]byte, error) {
 // patch keeps each table and index whose definition is the same in the file.
 func (r *restore) patch(position uint64) ([]byte, error) {
 	kept := map[string]bool{}
+	r.differing = map[string][]programs.RowRange{}
 	for _, kind := range []string{"virtual", "table", "index"} {
 		for _, o := range r.held {
 			if o.kind == kind && slices.Contains(r.wanted, o) && !slices.Contains(r.suspect, o.table) {
@@ -364,23 +396,63 @@ func (r *restore) putRows(table object, kept bool) error {
 		return fmt.Sprintf(" WHERE NOT EXISTS (SELECT 1 FROM %s.%s b WHERE (b.%s) = (%s) AND %s)",
 			schema, name, strings.Join(key, ", b."), strings.Join(ownKey, ", "), allSame(own, theirs))
 	}
-	missing := " FROM main." + name + " a"
+	missing, found := " FROM main."+name+" a", func(any) {}
 	switch {
 	case kept && key == nil:
 		r.add("DELETE FROM main." + name)
 	case kept:
-		missing += lackedBy("held")
+		among, err := r.among(table, key[0])
+		if err != nil {
+			return err
+		}
+		found = r.noteDiffering(table.name, collations[0] == "")
+		missing += lackedBy("held") + among("main")
 		remove := "DELETE FROM main." + name + " WHERE (" + keys + ") IN (SELECT " + strings.Join(givenKey, ", ") + " FROM (VALUES %s))"
-		if err := r.copyRows(remove, "SELECT "+keys+" FROM held."+name+" a"+lackedBy("main")); err != nil {
+		if err := r.copyRows(remove, found, "SELECT "+keys+" FROM held."+name+" a"+lackedBy("main")+among("held")); err != nil {
 			return err
 		}
 	}
 	insert := "INSERT INTO main." + name + "(" + all + ") VALUES %s"
 	if len(columns) > r.file.db.Limit(sqlite3.LIMIT_COLUMN, -1) { // by its row id
 		missing += " ORDER BY a." + columns[0]
-		return r.copyRows(insert, "SELECT "+columns[0]+missing, "SELECT "+strings.Join(columns[1:], ", ")+missing)
+		return r.copyRows(insert, found, "SELECT "+columns[0]+missing, "SELECT "+strings.Join(columns[1:], ", ")+missing)
 	}
-	return r.copyRows(insert, "SELECT "+all+missing)
+	return r.copyRows(insert, found, "SELECT "+all+missing)
+}
+
+// among returns a condition that keeps a query of one schema's table, as a, to the rows that may differ.
+func (r *restore) among(table object, rowID string) (condition func(schema string) string, err error) {
+	ranges, known := r.mayDiffer[table.name]
+	if !known {
+		return func(string) string { return "" }, nil
+	} else if len(ranges) == 0 {
+		return func(string) string { return " AND 0" }, nil
+	}
+	rows := programs.Patch{Rows: slices.Clone(ranges)}
+	rows.Sort()
+	err = r.file.exec("CREATE TEMP TABLE IF NOT EXISTS strand_ranges(low, high); DELETE FROM temp.strand_ranges")
+	for part := range slices.Chunk(rows.Rows, maxArgsPerStep/10) {
+		var values []byte
+		for _, ids := range part {
+			values = fmt.Appendf(values, ",(%d,%d)", ids.Low, ids.High)
+		}
+		err = cmp.Or(err, r.file.exec("INSERT INTO temp.strand_ranges VALUES "+string(values[1:])))
+	}
+	return func(schema string) string {
+		return fmt.Sprintf(" AND a.%s IN (SELECT s.%[1]s FROM temp.strand_ranges r CROSS JOIN %s.%s s ON s.%[1]s BETWEEN r.low AND r.high)", rowID, schema, table.quoted())
+	}, err
+}
+
+// noteDiffering returns what adds a table's rows to r.differing.
+func (r *restore) noteDiffering(table string, hasRowID bool) func(id any) {
+	r.differing[table] = nil
+	return func(id any) {
+		if hasRowID {
+			r.differing[table] = append(r.differing[table], programs.RowRange{Low: integer(id), High: integer(id)})
+		} else {
+			delete(r.differing, table)
+		}
+	}
 }
 
 // allSame compares two lists of values, in parts, since a row value holds no more than a table has columns at most.
@@ -411,8 +483,8 @@ func (r *restore) columnsOf(table object) (key, collations, columns []string, er
 }
 
 // copyRows adds statements for a query's rows, many at a time. Their parameters replace the last %s in template.
-// A row that is too wide for one query comes in parts, and has a statement to itself.
-func (r *restore) copyRows(template string, queries ...string) (err error) {
+// A row that is too wide for one query comes in parts, and has a statement to itself. found is given each row's first value.
+func (r *restore) copyRows(template string, found func(any), queries ...string) (err error) {
 	var parts []*sqlite3.Stmt
 	defer func() {
 		for _, part := range parts {
@@ -443,6 +515,7 @@ func (r *restore) copyRows(template string, queries ...string) (err error) {
 			count := parts[i].ColumnCount()
 			r.err, rest = readColumns(parts[i], rest[:count]), rest[count:]
 		}
+		found(values[0])
 		for _, value := range values {
 			switch value := value.(type) {
 			case string:
@@ -473,5 +546,5 @@ func (r *restore) putSettings() error {
 	}
 	r.add("CREATE TABLE IF NOT EXISTS sqlite_sequence(name, seq)")
 	r.add("DELETE FROM sqlite_sequence")
-	return r.copyRows("INSERT INTO sqlite_sequence VALUES %s", "SELECT name, seq FROM main.sqlite_sequence")
+	return r.copyRows("INSERT INTO sqlite_sequence VALUES %s", func(any) {}, "SELECT name, seq FROM main.sqlite_sequence")
 }
