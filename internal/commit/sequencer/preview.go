@@ -60,7 +60,7 @@ func (s *Sequencer) preview(ctx context.Context, base engine.Base, env programs.
 	budget.MaxDirtyPages, budget.Claim = min(budget.MaxDirtyPages, memory/trialCopies), j.tried.memory
 	changes, outcome := s.Pool.Preview(ctx, base, env, j.program(), budget)
 	needed := len(changes.Pages) + (filledCopies-1)*filledPages(changes)
-	j.tried.memoryPages = uint32(needed)
+	j.tried.memoryPages, j.tried.slowErasures = uint32(needed), outcome.SlowErasures
 	if outcome.OutOfDirtyPages && budget.MaxDirtyPages < MaxDirtyPages || needed > memory {
 		return pages.Changes{}, engine.Outcome{Err: ErrShortOfMemory}
 	}

@@ -77,7 +77,7 @@ func (j *job) budget() engine.Budget {
 	b := Budget
 	b.MaxPages = j.maxPages
 	if j.tried != nil {
-		b.Indexes = j.tried.indexes
+		b.Indexes, b.SlowErasures = j.tried.indexes, j.tried.slowErasures
 	}
 	return b
 }

@@ -68,6 +68,8 @@ type trial struct {
 	// indexes, unless nil, keeps what the trial has built, on the snapshot that it ran on.
 	indexes  *engine.IndexBuild
 	snapshot *store.Snapshot
+	// slowErasures has the second run merge a search index at once, if the trial came to that.
+	slowErasures engine.SlowErasures
 }
 
 // mayNowBeAllowed reports whether a trial was refused on capabilities that have changed in the state on which it ran.

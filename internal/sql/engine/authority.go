@@ -298,6 +298,7 @@ func (c *conn) beforeRowChange(row sqlite3.PreUpdateData) {
 	c.spoiled = c.spoiled || storesSearchSetting(&row, w.table)
 	if !c.restoring {
 		c.noteLeaf(row.Table, row.NewRowID) // of a deleted row it is the old id
+		c.noteRewrite(&row)
 	}
 	switch {
 	case c.trusted || w.violation != nil:

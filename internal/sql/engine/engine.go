@@ -52,6 +52,8 @@ type Budget struct {
 	// Claim, unless nil, is charged for a trial and for the write that will follow it, and the caller releases it.
 	// Such a trial fails with [ration.ErrBusy] rather than wait.
 	Claim *ration.Claim
+	// SlowErasures, from an earlier Outcome of the program, spares it the runs that were stopped then.
+	SlowErasures SlowErasures
 }
 
 // Outcome is the verdict on one program.
@@ -86,6 +88,8 @@ type Outcome struct {
 	Restored *Restored
 	// ToldTime reports that a [Writer]'s program asked for the time, other than to make an id.
 	ToldTime bool
+	// SlowErasures is for the Budget of the program's next run.
+	SlowErasures SlowErasures
 }
 
 // Inputs is what a read's results depend on, besides its text and its member's capabilities.

@@ -37,6 +37,9 @@ func (c *conn) runProgram(ctx context.Context, env programs.Env, program []byte,
 		if budget.Elapsed == 0 && budget.SchemaTime > 0 && !readOnly && env.Caps.Has(caps.Schema) && changesSchema(program) {
 			c.watchdog.extend(budget.SchemaTime) // also for what comes before its first definition
 		}
+		if err := c.beginErasures(program); err != nil {
+			return err
+		}
 		c.world.own = env.Position + 1 // whatever snapshot the device had
 		if q != nil {
 			o.Wrote, err = q.finish()
@@ -48,6 +51,10 @@ func (c *conn) runProgram(ctx context.Context, env programs.Env, program []byte,
 		}
 		return err
 	})
+	slow := c.erasures.slow
+	if c.erasures = (erasures{}); slow != "" && ctx.Err() == nil {
+		return Outcome{Err: slow}
+	}
 	if q != nil && q.setback != nil && !c.dead {
 		return Outcome{Err: q.setback}
 	}

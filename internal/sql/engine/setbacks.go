@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -27,11 +28,17 @@ type setback struct {
 
 func (s *setback) Error() string { return s.err.Error() }
 
-// aroundSetbacks runs a program until it meets no new setback. All the runs share one budget.
+// aroundSetbacks runs a program until it meets no new setback. All those runs share one budget.
+// It also runs one again that has met a [slowErasureError].
 func aroundSetbacks(b Budget, run func(Budget, []setback) Outcome) Outcome {
 	var known []setback
 	for {
 		o := run(b, known)
+		if slow, ok := errors.AsType[slowErasureError](o.Err); ok {
+			b.SlowErasures = append(slices.Clip(b.SlowErasures), string(slow))
+			continue
+		}
+		o.SlowErasures = b.SlowErasures
 		met, ok := errors.AsType[*setback](o.Err)
 		if !ok {
 			return o

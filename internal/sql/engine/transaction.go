@@ -22,7 +22,8 @@ type transaction struct {
 	written  []string // the tables that may have changed
 	scanned  []string // those that it has read, if its budget asks
 
-	leaves rowSet // see noteLeaf
+	leaves   rowSet // see noteLeaf
+	erasures erasures
 
 	restored origin // of the file that it restores
 	undoes   uint64 // the position of the commit that it reverses
@@ -104,6 +105,9 @@ func (c *conn) commit() error {
 		if err := c.finishRestore(); err != nil {
 			return err
 		}
+	}
+	if err := c.finishErasures(); err != nil {
+		return err
 	}
 	if err := c.exec("COMMIT"); err != nil {
 		return err
