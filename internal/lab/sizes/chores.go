@@ -21,10 +21,10 @@ import (
 	"github.com/strandline/strandline/internal/lab/rig"
 )
 
-// Chores lists what can be done among payments. Another member than the payer does each, except own-blobs.
+// Chores lists what can be done among payments. Another member than the payer does each, except own-blobs and queued-photos.
 var Chores = []string{
 	"blobs", "own-blobs", "large-blobs", "live-queries", "index-ledger", "bulk", "script", "runaway", "runaway-read", "export", "join",
-	"add-column", "create-index", "drop-table", "drop-in-steps", "undo",
+	"read-behind", "queued-photos", "wide-update", "rebuild-table", "add-column", "create-index", "drop-table", "drop-in-steps", "undo", "restore",
 }
 
 const (
@@ -43,6 +43,8 @@ type Chore struct {
 	// VoterCPUUs is the three voters' CPU time for each payment.
 	VoterCPUUs     float64 `json:"voter_cpu_us"`
 	LeaderMemoryMB int64   `json:"leader_memory_mb"`
+	// DeviceKB is what a member with a copy was sent for it, and for the payments meanwhile.
+	DeviceKB int64 `json:"device_kb"`
 }
 
 // paymentsP99Ms is the wait that payments must keep beside each of judgedChores.
@@ -110,6 +112,14 @@ func (r *run) task(name string) task {
 		return r.join()
 	case "drop-in-steps":
 		return task{r.dropInSteps, r.expect(0, "SELECT count(*) FROM sqlite_schema WHERE tbl_name = 'message'")}
+	case "read-behind":
+		return r.readBehind()
+	case "queued-photos":
+		return r.queuedPhotos()
+	case "wide-update":
+		return r.wideUpdate()
+	case "rebuild-table":
+		return r.rebuildTable()
 	case "add-column":
 		return task{r.exec("ALTER TABLE message ADD COLUMN seen INTEGER DEFAULT 1"), r.expect(1, "SELECT seen FROM message WHERE id = 0")}
 	case "create-index":
@@ -241,6 +251,9 @@ func (r *run) timeChores(ctx context.Context) error {
 		return err
 	}
 	for _, name := range r.Scenario.Chores {
+		if name == "restore" {
+			continue
+		}
 		c, err := r.timeChore(ctx, name)
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
@@ -263,10 +276,15 @@ func (r *run) timeChore(ctx context.Context, name string) (c Chore, err error) {
 		return c, err
 	}
 	t := r.task(name)
-	if name == "undo" {
-		if t, err = r.undo(ctx); err != nil {
-			return c, err
-		}
+	switch name {
+	case "undo":
+		t, err = r.undo(ctx)
+	case "restore":
+		t, err = r.restore(ctx)
+	}
+	before, uncounted := r.received(ctx)
+	if err := errors.Join(err, uncounted); err != nil {
+		return c, err
 	}
 	spent := r.voterCPU()
 	defer r.profile(ctx, leader, name)()
@@ -284,8 +302,10 @@ func (r *run) timeChore(ctx context.Context, name string) (c Chore, err error) {
 	} else if err == nil {
 		err = insist(ctx, func() error { return t.check(ctx) }) // a device may lag behind a slow relay
 	}
-	r.log.Printf("%s: %d ms; payments p50 %.1f, p99 %.1f, max %.0f ms, misses %v, %.0f µs of CPU; worst sync %d ms; leader's peak %d MB %s",
-		name, c.Ms, c.P50Ms, c.P99Ms, c.MaxMs, c.Misses, c.VoterCPUUs, c.WorstSyncMs, c.LeaderMemoryMB, c.Refusal)
+	after, uncounted := r.received(ctx)
+	c.DeviceKB, err = (after-before)/1000, errors.Join(err, uncounted)
+	r.log.Printf("%s: %d ms; payments p50 %.1f, p99 %.1f, max %.0f ms, misses %v, %.0f µs of CPU; worst sync %d ms; leader's peak %d MB; %d kB to a device %s",
+		name, c.Ms, c.P50Ms, c.P99Ms, c.MaxMs, c.Misses, c.VoterCPUUs, c.WorstSyncMs, c.LeaderMemoryMB, c.DeviceKB, c.Refusal)
 	return c, err
 }
 

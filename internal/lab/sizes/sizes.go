@@ -101,7 +101,7 @@ func (s *Scenario) Run(ctx context.Context, env rig.Env) (result Result, err err
 	}
 	// The sizes take turns at payments, so that a busy machine slows them alike.
 	steps := slices.Concat([]step{(*run).grow, (*run).timeReads}, slices.Repeat([]step{(*run).timePayments}, s.Rounds),
-		[]step{(*run).timeChores, (*run).restart, (*run).compareReplicas})
+		[]step{(*run).timeChores, (*run).timeRestore, (*run).restart, (*run).compareReplicas})
 	for _, step := range steps {
 		for i, r := range runs {
 			if err := step(r, ctx); err != nil {
@@ -257,7 +257,7 @@ func insist(ctx context.Context, step func() error) error {
 
 func (r *run) readFresh(ctx context.Context, p *devnet.Process) error {
 	return insist(ctx, func() error {
-		_, err := p.Client().DB(r.bed.Strand(), client.Fresh).Exec(ctx, "SELECT count(*) FROM account")
+		_, err := p.Client().DB(r.bed.Strand(), client.Fresh).Exec(ctx, "SELECT count(*), strand_position() FROM account") // which waits for the replica
 		return err
 	})
 }

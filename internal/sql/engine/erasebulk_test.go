@@ -20,7 +20,9 @@ func TestManyRowsLeaveASearchIndexByOneMergeAndLeaveNoWord(t *testing.T) {
 				for _, part := range []string{"1, 1000", "1001, 1500"} {
 					s.exec("INSERT INTO " + c.table + "(rowid, body) SELECT value, " + body + " FROM generate_series(" + part + ")")
 				}
-				segments := func() int64 { return integer(s.query("SELECT count(DISTINCT id >> 37) FROM words_data WHERE id >> 37")[0][0]) }
+				segments := func() int64 {
+					return integer(s.query("SELECT count(DISTINCT id >> 37) FROM words_data WHERE id >> 37")[0][0])
+				}
 				s.exec("DELETE FROM " + c.table + " WHERE rowid = 3")
 				remove, before := "DELETE FROM "+c.table+" WHERE rowid % 3 = 0", segments()
 				wantFailure(t, s.try(admin, remove+"; SELECT require(0, 'undone')"), "rejected", "undone")
