@@ -37,11 +37,11 @@ func TestALargeProgramIsStoredInPartsAndSentWholeOrNotAtAll(t *testing.T) {
 	if _, err := o.Add(t.Context(), program[1:], "k", time.Time{}); err == nil {
 		t.Error("the key took another program")
 	}
-	listed, _ := o.List()
+	fetched, _ := o.Get(id)
 	prospects, _ := o.Prospects(o.Now())
 	prospect, _ := o.Whole(prospects[0])
 	_, m, _ := o.oldest(&o.waiting, func() {})
-	for i, got := range [][]byte{listed[0].Program, prospect.GetTransaction().GetProgram(), m.GetTransactions()[0].GetProgram()} {
+	for i, got := range [][]byte{fetched.Program, prospect.GetTransaction().GetProgram(), m.GetTransactions()[0].GetProgram()} {
 		if !bytes.Equal(got, program) {
 			t.Errorf("reader %d got %d other bytes", i, len(got))
 		}
