@@ -149,7 +149,7 @@ By itself that would have `forget-keys always` lock out every old phone one life
 | Refuse `forget-keys` while any old device is known | A lost phone would bar it for good, so it needs a flag in four interfaces |
 | Refuse, and hold the standing order | Chosen |
 
-Only the last was built. An old phone that only queues is now never refused for a standing order while it, or any other old one, pays once a month. Before, a light one was refused until it read, once the horizon had passed what it had heard. **But one with a copy is worse off** after `once`, or after all old devices have been silent for 30 days: it was refused for one backlog, and now is until it is upgraded.
+Only the last was built, in bdf37cb7. An old phone that only queues is now never refused for a standing order while it, or any other old one, pays once a month. Before, a light one was refused until it read, once the horizon had passed what it had heard. **But one with a copy is worse off** after `once`, or after all old devices have been silent for 30 days: it was refused for one backlog, and now is until it is upgraded.
 
 ### What an earlier level has dropped
 

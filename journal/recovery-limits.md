@@ -109,7 +109,7 @@ The first rule is the cheapest gain, and would keep the commit of the known issu
 
 ### What was built
 
-The third of those prices: **a relay that hands out a record only for a key's signature.** Each storage device lists every device with a copy in [gated records](../docs/formats/rendezvous.md#gated-records), whose gates name the admins' devices and the recovery keys by the hash that the roster has already.
+It is 2a45abb1 and 3647532c, and pays the third of those prices: **a relay that hands out a record only for a key's signature.** Each storage device lists every device with a copy in [gated records](../docs/formats/rendezvous.md#gated-records), whose gates name the admins' devices and the recovery keys by the hash that the roster has already.
 The relay can't read a list, and a former member can't get one. If they work together they learn devices' ids, which the relay sees anyway.
 
 | What the prototype left | Now |
@@ -132,7 +132,9 @@ Three fresh ideas were weighed first, on paper.
 
 **A thief's lists got no bound of their own.** A storage device that the admin doesn't know to be removed can offer an altered replica, which is adopted with no question. Listing strangers, each of whom needs `--trust`, gives it less than that.
 
-**What it rests on.** The join doesn't wait for the list. The newcomer must still copy the strand and hear of a commit before it can hold anything, which takes longer than a filing, but only while one of the list's three relays is up. It is filed when they return. So a newcomer is missed if those three were all down, full or not upgraded from its admission until the voters' end, or have all lost their disks since. Then nothing in reach knows of it, as with a device that is asleep.
+**What it rests on.** The join doesn't wait for the list. The newcomer must still copy the strand and hear of a commit before it can hold anything, which takes longer than a filing, but only while one of the list's three relays is up. It is filed when they return. So a newcomer is missed if those three were all down, full or not upgraded from its admission until the voters' end, or have all lost their disks since. Then nothing in reach knows of it, as with a device that is asleep. A recovery key that has been replaced reads nothing either.
+
+**What it costs.** A voter works its list out at each change of the roster. With half the devices keeping copies, that change took 0.2 ms before for 1,000 devices, and 1.9 ms for 10,000. The first version made those 4.2 and 44 ms, mostly by looking up each device's member, and they are now 1.5 and 9 ms. Each is one run on busy cores. The traffic to relays was not measured at scale.
 
 The prototype held back the list of a folder that had been restored. A disk that had gone back beneath its file system still replaced the true list with its own, before its mark accused it. A device now files only while it runs its seat.
 

@@ -13,7 +13,6 @@ import (
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/rendezvous"
 	"github.com/strandline/strandline/internal/sql/caps"
-	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // An admin who recovers a strand may never have heard of the device that holds its last commits, and an idle one calls
@@ -80,20 +79,33 @@ func (p *Presence) copyRecords() map[[32]byte][]byte {
 	for _, key := range r.RecoveryKeys() {
 		readers = append(readers, key.Secret)
 	}
-	var copies []Copy
-	for _, d := range r.Active(func(roster.Device) bool { return true }) {
-		holds := r.Members.Get(d.Member).Caps
-		if holds.Has(caps.Admin) {
-			readers = append(readers, rendezvous.SecretOf(d.ID[:]))
+	// Looking each device's member up would take several times as long as all the rest.
+	admins, confined := map[string]bool{}, map[string]bool{}
+	for m := range r.Members.All() {
+		if m.Caps.Has(caps.Admin) {
+			admins[m.ID] = true
+		} else if m.Caps.Confined() {
+			confined[m.ID] = true
 		}
-		if !d.NoCopy && !holds.Confined() && d.ID != p.Self {
+	}
+	copies := make([]Copy, 0, r.Devices.Len())
+	for d := range r.Devices.All() {
+		if !d.Removed && admins[d.Member] {
+			readers = append(readers, rendezvous.SecretOf(slices.Clone(d.ID[:])))
+		}
+		if !d.Removed && !d.NoCopy && !confined[d.Member] && d.ID != p.Self {
 			copies = append(copies, Copy{d.ID, d.Since, d.Storage})
 		}
 	}
-	slices.SortFunc(copies, func(a, b Copy) int { return cmp.Or(cmp.Compare(a.Since, b.Since), a.Device.Compare(b.Device)) })
+	slices.SortFunc(copies, func(a, b Copy) int {
+		if a.Since != b.Since {
+			return cmp.Compare(a.Since, b.Since)
+		}
+		return a.Device.Compare(b.Device)
+	})
 	records, groups := map[[32]byte][]byte{}, slices.Collect(slices.Chunk(readers, rendezvous.MaxReaders))
 	for page, listed := range slices.Collect(slices.Chunk(copies[:min(len(copies), maxPages*copiesPerPage)], copiesPerPage)) {
-		var content []byte
+		content := make([]byte, 0, rendezvous.MaxGated)
 		for _, c := range listed {
 			content = c.append(content)
 		}
