@@ -26,6 +26,7 @@ type till struct {
 	sum      pages.Checksum
 	random   *rand.Rand
 	position uint64
+	encode   func(pages.Source, pages.Checksum, pages.Changes) ([]byte, pages.Checksum, error)
 	// These add up over the cuts.
 	deltaBytes         int
 	encoding, decoding time.Duration
@@ -34,7 +35,7 @@ type till struct {
 func newTill(t testing.TB) *till {
 	pool := engine.NewPool(t.TempDir())
 	t.Cleanup(func() { pool.Close() })
-	l := &till{TB: t, random: rand.New(rand.NewPCG(1, 2))}
+	l := &till{TB: t, random: rand.New(rand.NewPCG(1, 2)), encode: new(pages.Encoder).Encode}
 	l.state = pages.Overlay{Base: pages.Empty{}, Changes: pages.Changes{Pages: map[uint32]*pages.Page{}}}
 	writer, err := pool.NewWriter(&l.state)
 	l.must(err)
@@ -87,7 +88,7 @@ func (l *till) cut() {
 	l.must(l.save())
 	began := time.Now()
 	changes, _ := l.writer.Cut()
-	delta, after, err := new(pages.Encoder).Encode(&l.state, l.sum, changes)
+	delta, after, err := l.encode(&l.state, l.sum, changes)
 	l.must(err)
 	encoded := time.Now()
 	decoded, sum, err := pages.Decode(&l.state, l.sum, delta)
@@ -127,11 +128,22 @@ func TestAPaymentsDeltaIsSmall(t *testing.T) {
 func BenchmarkDelta(b *testing.B) {
 	l := newTill(b)
 	l.run(20_000, 500)
-	for _, batch := range []int{1, 16, 240} {
+	l.measure(b, 1, 4, 16, 64, 240, 1000)
+}
+
+func (l *till) measure(b *testing.B, batches ...int) {
+	for _, batch := range batches {
 		b.Run(fmt.Sprint("batch=", batch), func(b *testing.B) {
 			b.ReportMetric(l.run(b.N, batch), "bytes/op")
 			b.ReportMetric(float64(l.encoding)/float64(b.N), "encode-ns/op")
 			b.ReportMetric(float64(l.decoding)/float64(b.N), "decode-ns/op")
 		})
 	}
+}
+
+func BenchmarkDenseDelta(b *testing.B) {
+	l := newTill(b)
+	l.run(20_000, 500)
+	l.encode = new(pages.Encoder).EncodeDense
+	l.measure(b, 1, 4, 16, 64, 240, 1000)
 }

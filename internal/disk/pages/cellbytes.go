@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"math/bits"
@@ -26,7 +27,7 @@ const (
 	// maxHistory bounds a delta's new cells.
 	maxHistory = 256 << 10
 
-	uuidLength = 36
+	uuidLength, uuidBytes = 36, 16
 )
 
 var uuidGroups = [...]int{4, 2, 2, 2, 6}
@@ -154,14 +155,11 @@ func (s *speller) hex(at int) int {
 		return 0
 	case isUUID(rest):
 		s.token(at, uuidLength, tokenHex, 0)
-		for _, group := range uuidGroups {
-			s.out, _ = hex.AppendDecode(s.out, rest[:2*group])
-			rest = rest[min(2*group+1, len(rest)):]
-		}
+		s.out = appendUnhexed(s.out, rest[:uuidLength])
 		return uuidLength
 	}
 	s.token(at, 2*pairs, tokenHex, pairs)
-	s.out, _ = hex.AppendDecode(s.out, rest[:2*pairs])
+	s.out = appendUnhexed(s.out, rest[:2*pairs])
 	return 2 * pairs
 }
 
@@ -208,17 +206,18 @@ func appendToken(dst []byte, kind, number int) []byte {
 	return dst
 }
 
-// cell reads the tokens of a new cell into its room, which is nil if it had none.
-func (r *deltaReader) cell(room, like []byte) {
-	if room == nil || len(r.history)+len(room) > maxHistory {
+// cell reads the tokens of a new cell.
+func (r *deltaReader) cell(_ byte, _ int, from likeCell, growth int) []byte {
+	like, size := from.bytes, len(from.bytes)+growth
+	if size > Size || len(r.history)+size > maxHistory {
 		r.fail("a cell doesn't fit")
 	}
 	// The cell is built at the end of the history. Each token adds at most a few pages' worth.
-	l, from := likeness{like: like}, len(r.history)
-	for at := 0; at < len(room) && r.err == nil; at = len(r.history) - from {
+	l, start := likeness{like: like}, len(r.history)
+	for at := 0; at < size && r.err == nil; at = len(r.history) - start {
 		token := r.byte()
 		if token >= tokenMask {
-			r.masked(token, min(maskBytes, len(room)-at), l.facing(at))
+			r.masked(token, min(maskBytes, size-at), l.facing(at))
 			continue
 		}
 		number := int(token & longToken)
@@ -227,20 +226,20 @@ func (r *deltaReader) cell(room, like []byte) {
 		}
 		switch token >> tokenBits {
 		case tokenSame:
-			l.shift = (number & 1) * (len(like) - len(room))
+			l.shift = (number & 1) * (len(like) - size)
 			r.recall(l.facing(at), number>>1)
 		case tokenLiteral:
 			r.history = append(r.history, r.bytes(number)...)
 		case tokenHex:
 			r.hex(number)
 		case tokenRepeat:
-			r.recall(r.history[from-int(r.number(int64(from))):from], number+minRepeat)
+			r.recall(r.history[start-int(r.number(int64(start))):start], number+minRepeat)
 		}
 	}
-	if len(r.history)-from != len(room) {
+	if len(r.history)-start != size {
 		r.fail("a cell has the wrong length")
 	}
-	copy(room, r.history[from:])
+	return r.history[start:]
 }
 
 func (r *deltaReader) recall(source []byte, count int) {
@@ -264,12 +263,25 @@ func (r *deltaReader) masked(mask byte, count int, like []byte) {
 func (r *deltaReader) hex(pairs int) {
 	if pairs > 0 {
 		r.history = hex.AppendEncode(r.history, r.bytes(pairs))
-		return
+	} else if b := r.bytes(uuidBytes); b != nil {
+		r.history = appendUUID(r.history, b)
 	}
+}
+
+func appendUUID(dst, b []byte) []byte {
 	for i, group := range uuidGroups {
 		if i > 0 {
-			r.history = append(r.history, '-')
+			dst = append(dst, '-')
 		}
-		r.history = hex.AppendEncode(r.history, r.bytes(group))
+		dst, b = hex.AppendEncode(dst, b[:group]), b[group:]
 	}
+	return dst
+}
+
+// appendUnhexed adds the bytes that hex digits or a UUID stand for.
+func appendUnhexed(dst, text []byte) []byte {
+	for group := range bytes.SplitSeq(text, []byte{'-'}) {
+		dst, _ = hex.AppendDecode(dst, group) // the caller has checked the digits
+	}
+	return dst
 }

@@ -27,6 +27,8 @@ type cellMatcher struct {
 	gone        map[uint64]cursor
 	comparisons int
 	history     history
+	// bare leaves out the new cells' tokens, for a dense delta.
+	bare bool
 }
 
 // nodeDiff lists the cells that a new node shares with its own old version. It has no runs for a page that is spelled by bytes.
@@ -231,7 +233,9 @@ func (e *editor) add(index, nextKept int) bool {
 		action = actInsert
 	}
 	e.act(action, len(cell)-len(like))
-	e.out = e.history.spell(e.out, cell, like)
+	if !e.bare {
+		e.out = e.history.spell(e.out, cell, like)
+	}
 	return true
 }
 

@@ -18,8 +18,14 @@ const (
 	actionBits = 3
 )
 
-// node reads the edits of page i.
-func (r *deltaReader) node(old *neededPages, i int) *Page {
+// likeCell is the one from which a new cell is spelled, and the kind of its node.
+type likeCell struct {
+	bytes []byte
+	kind  byte
+}
+
+// readNode reads the edits of page i.
+func readNode(r spelling, old *neededPages, i int) *Page {
 	w := writeNode(New(), old.load(i)[:])
 	source, cursor := nodeOf(old.load(i)), 0
 	keep := func(count int) {
@@ -28,33 +34,37 @@ func (r *deltaReader) node(old *neededPages, i int) *Page {
 		}
 		cursor += count
 	}
-	for ended := false; !ended && r.err == nil; {
-		keep(int(r.number(Size)))
-		op := r.number(2 * MaxChanged << actionBits)
-		action, argument := op&(1<<actionBits-1), int(unzigzag(op>>actionBits))
+	add := func(like likeCell, growth int) {
+		if cell := r.cell(w.page[0], w.count, like, growth); copy(w.add(len(cell)), cell) == 0 {
+			r.fail("a cell doesn't fit")
+		}
+	}
+	for ended := false; !ended && !r.hasFailed(); {
+		keep(r.kept(source, cursor))
+		action, argument := r.edit(source, cursor)
 		switch action {
 		case actInsert, actInsert + actLast:
-			like := w.cell(w.count - 1)
-			if like == nil {
-				like = source.cell(cursor)
+			like := likeCell{w.cell(w.count - 1), w.page[0]}
+			if like.bytes == nil {
+				like = likeCell{source.cell(cursor), source.page[0]}
 			}
-			r.cell(w.add(len(like)+argument), like)
+			add(like, argument)
 		case actReplace, actReplace + actLast:
-			like := source.cell(cursor)
-			r.cell(w.add(len(like)+argument), like)
+			add(likeCell{source.cell(cursor), source.page[0]}, argument)
 			cursor++
 		case actSeek:
 			if i+argument < 0 || i+argument >= len(old.numbers) {
 				r.fail("a cursor is out of range")
 				break
 			}
-			source, cursor = nodeOf(old.load(i+argument)), int(r.number(Size))
+			source = nodeOf(old.load(i + argument))
+			cursor = r.sought(source)
 		case actEnd:
 			ended = true
 		case actHeader:
-			header := [rightChildAt + childBytes]byte{byte(argument)}
-			copy(header[rightChildAt:], r.bytes(max(headerSize(header[0])-rightChildAt, 0)))
-			w = writeNode(w.page, header[:])
+			w.page[0] = byte(argument)
+			r.rightChild(w.page[rightChildAt:max(headerSize(w.page[0]), rightChildAt)])
+			w = writeNode(w.page, w.page[:])
 		default:
 			r.fail("unknown kind of edit")
 		}
@@ -69,3 +79,14 @@ func (r *deltaReader) node(old *neededPages, i int) *Page {
 	w.finish()
 	return w.page
 }
+
+func (r *deltaReader) kept(node, int) int { return int(r.number(Size)) }
+
+func (r *deltaReader) edit(node, int) (action, argument int) {
+	op := r.number(2 * MaxChanged << actionBits)
+	return int(op & (1<<actionBits - 1)), int(unzigzag(op >> actionBits))
+}
+
+func (r *deltaReader) sought(node) int { return int(r.number(Size)) }
+
+func (r *deltaReader) rightChild(dst []byte) { copy(dst, r.bytes(len(dst))) }

@@ -21,10 +21,11 @@ type Decoder struct {
 	Count   uint32
 	Numbers []uint32
 
-	isNode []bool
-	base   Source
-	parcel *Parcel
-	body   deltaReader
+	marks    []int
+	base     Source
+	parcel   *Parcel
+	body     *deltaReader
+	spelling spelling
 }
 
 // Open reads only as far as the list of pages.
@@ -32,8 +33,12 @@ func Open(base Source, delta []byte) (d Decoder, err error) {
 	if d.parcel, delta, err = splitParcel(base.Count(), delta); err != nil {
 		return d, err
 	}
-	d.base, d.body = base, openDelta(delta)
-	d.Count, d.Numbers, d.isNode = d.body.pageList(base.Count())
+	coded, delta := splitDense(delta)
+	d.base, d.body = base, new(openDelta(delta))
+	if d.spelling = d.body; coded != nil {
+		d.spelling = newDense(d.body, false, coded)
+	}
+	d.readList()
 	return d, d.body.err
 }
 
@@ -89,17 +94,15 @@ func (d *Decoder) each(sum Checksum, unpacked Scratch, take func(n uint32, page 
 	}
 	old := &neededPages{base: d.base, unpacked: unpacked, numbers: d.Numbers, parcel: d.parcel, loaded: make(oldPages, len(d.Numbers)+int(unpacked.Count()))}
 	defer old.read.recycle()
-	r := &d.body
+	r := d.body
+	if dense, ok := d.spelling.(*dense); ok {
+		defer dense.recycle()
+	}
 	if r.hasNodes {
 		r.history = make([]byte, 0, min(2*len(r.rest), maxHistory))
 	}
-	for i, n := range d.Numbers {
-		var page *Page
-		if d.isNode[i] {
-			page = r.node(old, i)
-		} else {
-			page = r.page(old, i)
-		}
+	for i := range rowsFirst(d.marks) {
+		n, page := d.Numbers[i], readPage(d.spelling, d.marks[i], old, i)
 		sum = old.replace(sum, i, page)
 		if err := cmp.Or(old.err, r.err); err != nil {
 			return 0, err
@@ -109,7 +112,7 @@ func (d *Decoder) each(sum Checksum, unpacked Scratch, take func(n uint32, page 
 		}
 		old.trim()
 	}
-	if r.has(1) {
+	if !d.spelling.isFinished() {
 		r.fail("bytes follow the last page")
 	}
 	if r.err != nil {
@@ -125,6 +128,7 @@ func Measure(delta []byte) (count uint32, changed int) {
 	if err != nil {
 		return 0, 0
 	}
+	_, delta = splitDense(delta)
 	r := openDelta(delta)
 	return uint32(r.number(math.MaxUint32)), int(r.number(MaxChanged))
 }
@@ -258,50 +262,74 @@ func (r *deltaReader) byte() byte {
 	return 0
 }
 
-// pageList reads the size of the result and the changed pages. They must include every page added to baseCount.
-func (r *deltaReader) pageList(baseCount uint32) (count uint32, numbers []uint32, isNode []bool) {
-	count = uint32(r.number(math.MaxUint32))
+// readList reads the size of the result and the changed pages. They must include every page that is added.
+func (d *Decoder) readList() {
+	r := d.body
+	d.Count = uint32(r.number(math.MaxUint32))
 	listed := int(r.number(MaxChanged))
-	if !r.has(listed) {
-		r.fail("the list of pages is truncated")
-		return 0, nil, nil
+	if !d.spelling.mayList(listed) {
+		r.fail("the list of pages is truncated or too long")
+		return
 	}
-	numbers, isNode = make([]uint32, listed), make([]bool, listed)
-	markBits := 0
-	if r.hasNodes {
-		markBits = 1
-	}
-	next, expected := int64(0), baseCount
-	for i := range numbers {
-		gap := r.number((int64(count)-next)<<markBits - 1)
-		next, isNode[i] = next+gap>>markBits, r.hasNodes && gap&1 != 0
-		if numbers[i] = uint32(next); numbers[i] == expected {
+	d.Numbers, d.marks = make([]uint32, listed), make([]int, listed)
+	next, expected := int64(0), d.base.Count()
+	for i := range d.Numbers {
+		var gap int64
+		gap, d.marks[i] = d.spelling.listed(int64(d.Count) - next - 1)
+		if d.Numbers[i] = uint32(next + gap); d.Numbers[i] == expected {
 			expected++
 		}
-		next++
+		next += gap + 1
 	}
-	if expected < count {
+	if expected < d.Count {
 		r.fail("an added page is not listed")
 	}
-	return count, numbers, isNode
 }
 
-// page reads the spelling of page i.
-func (r *deltaReader) page(old *neededPages, i int) *Page {
+// spelling gives a delta's numbers and bytes, in its plain or its dense form. After its first error they mean nothing.
+type spelling interface {
+	mayList(pages int) bool
+	// listed gives how many pages come between the last listed one and the next, and how that is spelled.
+	listed(limit int64) (gap int64, mark int)
+	// begin starts a page.
+	begin()
+
+	// These give a node's edits, whose cursor is at a cell of source.
+	kept(source node, cursor int) int
+	edit(source node, cursor int) (action, argument int)
+	sought(source node) (cursor int)
+	rightChild(dst []byte)
+	// cell gives a new one of a kind of node, which is valid until the next read.
+	cell(kind byte, index int, like likeCell, growth int) []byte
+
+	// These give the bytes of any other page. literal fills the start of dst.
+	literal(dst []byte) (size int)
+	copied(most int) (kind, length int)
+	moved() (change int)
+
+	fail(problem string)
+	hasFailed() bool
+	isFinished() bool
+}
+
+// readPage reads the spelling of page i.
+func readPage(r spelling, mark int, old *neededPages, i int) *Page {
+	if r.begin(); mark != markBytes {
+		return readNode(r, old, i)
+	}
 	page := New() // every byte is written, or the delta fails
 	displacement := 0
-	for at := 0; at < Size && r.err == nil; {
-		at += copy(page[at:], r.bytes(int(r.number(int64(Size-at)))))
-		if at == Size {
+	for at := 0; at < Size && !r.hasFailed(); {
+		if at += r.literal(page[at:]); at == Size {
 			break
 		}
-		op := int(r.number(int64((Size-at)<<copyBits | copyZeros)))
-		run := page[at:][:op>>copyBits]
-		switch op & (1<<copyBits - 1) {
+		kind, length := r.copied(Size - at)
+		run := page[at:][:length]
+		switch kind {
 		case copyInPlace:
 			copy(run, old.load(i)[at:])
 		case copyMoved:
-			displacement += int(r.signed(3 * MaxChanged * Size))
+			displacement += r.moved()
 			address := i*Size + at + displacement
 			if address < 0 || address/Size >= len(old.loaded) || copy(run, old.load(address / Size)[address%Size:]) < len(run) {
 				r.fail("a copy is out of range")
@@ -315,3 +343,30 @@ func (r *deltaReader) page(old *neededPages, i int) *Page {
 	}
 	return page
 }
+
+func (r *deltaReader) mayList(pages int) bool { return r.has(pages) }
+
+func (r *deltaReader) listed(limit int64) (gap int64, mark int) {
+	if !r.hasNodes {
+		return r.number(limit), markBytes
+	}
+	gap = r.number(limit<<1 | 1)
+	return gap >> 1, int(gap & markNode)
+}
+
+func (*deltaReader) begin() {}
+
+func (r *deltaReader) literal(dst []byte) int {
+	return copy(dst, r.bytes(int(r.number(int64(len(dst))))))
+}
+
+func (r *deltaReader) copied(most int) (kind, length int) {
+	op := int(r.number(int64(most<<copyBits | copyZeros)))
+	return op & (1<<copyBits - 1), op >> copyBits
+}
+
+func (r *deltaReader) moved() int { return int(r.signed(3 * MaxChanged * Size)) }
+
+func (r *deltaReader) hasFailed() bool { return r.err != nil }
+
+func (r *deltaReader) isFinished() bool { return !r.has(1) }

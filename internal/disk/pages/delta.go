@@ -15,6 +15,8 @@ const (
 	formatParcel     = 3
 	// withNodes, added to either of the first two, says that the list marks some pages as spelled by their cells.
 	withNodes = 4
+	// formatDense is followed by its coded part, and then by one of the first two: see dense.go.
+	formatDense = 8
 
 	copyInPlace = 0 // from the same offset of the page's old version
 	copyMoved   = 1 // from anywhere in the address space
@@ -25,6 +27,8 @@ const (
 const (
 	// MaxChanged is the most pages that one delta may change or add.
 	MaxChanged = 1 << 17
+	// MaxDense is the same for a dense delta.
+	MaxDense = maxNodes
 	// MaxDelta bounds a delta's size in bytes, once it is compressed.
 	MaxDelta = 64 << 20
 )
@@ -104,6 +108,8 @@ func (sum Checksum) replace(n uint32, old, page *Page) Checksum {
 	return sum + Term(n, Hash(page))
 }
 
-func zigzag(v int) uint64 { return uint64(int64(v)<<1 ^ int64(v)>>63) }
+func zigzag(v int) uint64 { return zigzag64(int64(v)) }
+
+func zigzag64(v int64) uint64 { return uint64(v<<1 ^ v>>63) }
 
 func unzigzag(v int64) int64 { return v>>1 ^ -(v & 1) }
