@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -120,8 +121,46 @@ func TestAPaymentsDeltaIsSmall(t *testing.T) {
 	if alone, inRuns := l.run(1000, 1), l.run(1000, 16); alone > 190 || inRuns > 160 {
 		t.Errorf("a payment takes %.0f bytes alone, and %.0f in runs of 16", alone, inRuns)
 	}
+	l.encode = new(pages.Encoder).EncodeDense
+	if dense := l.run(1000, 100); dense > 75 {
+		t.Errorf("a payment takes %.0f bytes in a dense run of 100", dense)
+	}
 	if row, err := l.row(`PRAGMA integrity_check`); column[string](row, 0) != "ok" {
 		t.Errorf("the packed pages are %v, %v", row, err)
+	}
+}
+
+// The dense form was made for payments. Other tables must come through it whole, and take no more bytes for it.
+func TestADenseDeltaSuitsOtherTables(t *testing.T) {
+	const words = `printf('%s met %s at the %s', ?2 % 97, ?2 % 89, iif(?2 % 3, 'market in the square', 'station'))`
+	for name, c := range map[string]struct{ schema, write string }{
+		"no row ids": {`CREATE TABLE x(k TEXT PRIMARY KEY, n, t) WITHOUT ROWID; CREATE INDEX y ON x(n DESC, t)`, `INSERT INTO x VALUES (printf('%x', ?2), ?1 % 7, ` + words + `)`},
+		"documents":  {`CREATE TABLE x(body); CREATE INDEX y ON x(body ->> 'n')`, `INSERT INTO x VALUES (json_object('n', ?2 % 1000, 'text', ` + words + `, 'tags', json_array('new', ?1)))`},
+		"updates":    {`CREATE TABLE x(id INTEGER PRIMARY KEY, r REAL, t UNIQUE)`, `REPLACE INTO x VALUES (?2 % 300 - 150, ?1 / 7.0, ?2)`},
+		"long rows":  {`CREATE TABLE x(id INTEGER PRIMARY KEY, t)`, `INSERT INTO x VALUES (?2, printf('%.*c', ?2 % 5000, 'x') || ?1)`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, dense := newTill(t), 0
+			l.encode = func(base pages.Source, sum pages.Checksum, changes pages.Changes) ([]byte, pages.Checksum, error) {
+				delta, after, err := new(pages.Encoder).EncodeDense(base, sum, changes)
+				plain, _, _ := new(pages.Encoder).Encode(base, sum, changes)
+				dense, l.deltaBytes = dense+len(delta), l.deltaBytes+len(plain)-len(delta)
+				return delta, after, err
+			}
+			for statement := range strings.SplitSeq(c.schema, ";") {
+				l.must(l.writer.System(func(s programs.System) error { return s.Exec(statement) }))
+			}
+			l.cut()
+			dense, l.deltaBytes = 0, 0
+			for n := range int64(1000) {
+				if l.must(l.writer.System(func(s programs.System) error { return s.Exec(c.write, n, l.random.Int64()) })); n%50 == 49 {
+					l.cut()
+				}
+			}
+			if t.Logf("%d bytes plain, and %d dense", l.deltaBytes, dense); dense > l.deltaBytes {
+				t.Error("the dense form is the larger")
+			}
+		})
 	}
 }
 

@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -175,6 +177,51 @@ func TestADeviceThatIsNotLookingGetsLeapsAndCanStillBecomeAVoter(t *testing.T) {
 		if late.awaitFresh(commits); len(late.abandoned())+len(phone.abandoned()) > 0 {
 			c.Fatal("a replica diverged")
 		}
+	})
+}
+
+func TestLeapsAreDenseOnlyForDevicesThatCanReadThem(t *testing.T) {
+	run(t, 1, 2, func(c *cluster) {
+		const formatDense = 8
+		admin, phone, older, commits := c.devices[0], c.devices[1], c.devices[2], int64(0)
+		var mu sync.Mutex
+		forms := map[string]int{}
+		c.net.SetFate(func(_, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			e := new(wire.Envelope)
+			_ = wire.Unmarshal(message, e) // any other message has no entries
+			mu.Lock()
+			defer mu.Unlock()
+			for _, entry := range e.GetFeed().GetEntries() {
+				if batch, _ := wire.BatchOf(entry.GetData()); !entry.GetRun() && batch.GetLeapsFrom() > 0 {
+					forms[fmt.Sprint(to == older.id, batch.GetDelta()[0] == formatDense)]++
+				}
+			}
+			return oneWay, false
+		})
+		pay := func(count int) (dense, plainToOlder, denseToOlder int) {
+			for range count {
+				admin.mustExec(increment)
+				commits++
+				time.Sleep(20 * time.Millisecond)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			defer clear(forms)
+			return forms["false true"], forms["true false"], forms["true true"]
+		}
+		time.Sleep(time.Minute)
+		if dense, _, _ := pay(200); dense == 0 {
+			c.Error("devices of this level were sent no dense leap")
+		}
+		older.install(level.Strict) // and so lacks leaps that the source has already made
+		if _, plain, dense := pay(700); plain == 0 || dense > 0 {
+			c.Errorf("an older device was sent %d plain leaps, and %d dense", plain, dense)
+		}
+		older.stop()
+		if dense, _, _ := pay(1000); dense == 0 {
+			c.Error("leaps stayed plain once it had gone")
+		}
+		phone.wantCount(strand.Fresh, commits)
 	})
 }
 

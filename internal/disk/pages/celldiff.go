@@ -233,7 +233,9 @@ func (e *editor) add(index, nextKept int) bool {
 		action = actInsert
 	}
 	e.act(action, len(cell)-len(like))
-	if !e.bare {
+	if e.bare {
+		e.history.cells = append(e.history.cells, cell...)
+	} else {
 		e.out = e.history.spell(e.out, cell, like)
 	}
 	return true

@@ -45,15 +45,11 @@ var shares = [1 << seenBits]int{128, 85, 64, 51, 43, 37, 32, 28, 26, 23, 21, 18,
 
 func (o odds) chance() uint32 { return uint32(int(o>>seenBits) + evenChance) }
 
-// learn never reaches certainty, since each step is rounded towards where it was.
-func (o *odds) learn(bit bool) {
-	chance, seen := int(o.chance()), int(*o&(1<<seenBits-1))
-	if bit {
-		chance += (2*evenChance - chance) * shares[seen] >> 8
-	} else {
-		chance -= chance * shares[seen] >> 8
-	}
-	*o = odds((chance-evenChance)<<seenBits | min(seen+1, len(shares)-1))
+// after returns the odds once a bit has been seen. They never reach certainty, since each step is rounded down.
+func (o odds) after(bit uint32) odds {
+	chance, seen := int(o.chance()), int(o&(1<<seenBits-1))
+	up, down := (2*evenChance-chance)*shares[seen]>>8, chance*shares[seen]>>8
+	return odds((chance-down+(up+down)&-int(bit)-evenChance)<<seenBits | min(seen+1, len(shares)-1))
 }
 
 // start begins to read data, or to write after it.
@@ -81,43 +77,58 @@ func (c *coder) finish() []byte { return append(c.data, byte(c.high>>24)) }
 func (c *coder) isSpent() bool    { return c.overrun >= pointBytes }
 func (c *coder) isFinished() bool { return c.overrun == pointBytes-1 }
 
-func (c *coder) split(chance uint32, bit bool) bool {
+// split narrows the interval by a bit. It has no branch on that, which the processor could not predict.
+func (c *coder) split(chance, bit uint32) uint32 {
 	middle := c.low + uint32(uint64(c.high-c.low)*uint64(chance)>>chanceBits)
 	if !c.writing {
-		bit = c.point <= middle
+		bit = uint32((uint64(c.point) - uint64(middle) - 1) >> 63)
 	}
-	if bit {
-		c.high = middle
-	} else {
-		c.low = middle + 1
-	}
-	for ; (c.low^c.high)>>24 == 0; c.low, c.high = c.low<<8, c.high<<8|0xff {
+	c.low, c.high = c.low+(middle+1-c.low)&(bit-1), c.high-(c.high-middle)&-bit
+	return bit
+}
+
+// settle moves on past the bytes that both ends of the interval share.
+func (c *coder) settle() {
+	for ; c.isSettled(); c.low, c.high = c.low<<8, c.high<<8|0xff {
 		if c.writing {
 			c.data = append(c.data, byte(c.high>>24))
 		} else {
 			c.shiftIn()
 		}
 	}
-	return bit
 }
 
-// flag codes one bit.
-func (c *coder) flag(in context, bit bool) bool {
-	o := &c.odds[in%(1<<oddsBits)]
-	bit = c.split(o.chance(), bit)
-	o.learn(bit)
-	return bit
-}
+func (c *coder) isSettled() bool { return (c.low^c.high)>>24 == 0 }
 
 // tree codes the lowest bits of v, from the top, each in the light of those before it.
 func (c *coder) tree(in context, v uint64, count int) uint64 {
-	path := uint64(1)
+	path := uint32(1)
 	for i := count - 1; i >= 0; i-- {
-		if path <<= 1; c.flag(in+context(path>>1), v>>i&1 != 0) {
-			path++
+		o := &c.odds[(uint32(in)+path)%(1<<oddsBits)]
+		bit := c.split(o.chance(), uint32(v>>(i&63)&1))
+		if *o, path = o.after(bit), path<<1|bit; c.isSettled() {
+			c.settle()
 		}
 	}
-	return path - 1<<count
+	return uint64(path - 1<<count)
+}
+
+// random codes the lowest bits of v as if any were as likely.
+func (c *coder) random(v uint64, count int) (coded uint64) {
+	for i := count - 1; i >= 0; i-- {
+		if coded = coded<<1 | uint64(c.split(evenChance, uint32(v>>(i&63)&1))); c.isSettled() {
+			c.settle()
+		}
+	}
+	return coded
+}
+
+func (c *coder) flag(in context, set bool) bool {
+	var bit uint64
+	if set {
+		bit = 1
+	}
+	return c.tree(in-1, bit, 1) != 0
 }
 
 // number takes almost nothing if it repeats the last in its context.
@@ -135,12 +146,8 @@ func (c *coder) number(in context, v uint64) uint64 {
 	if *last = uint64(length); length > 1 {
 		learnt := min(length-1, learntBits)
 		rest := length - 1 - learnt
-		*last = 1<<learnt | c.tree(in.and(length), v>>rest, learnt)
-		for i := rest - 1; i >= 0; i-- {
-			if *last <<= 1; c.split(evenChance, v>>i&1 != 0) {
-				*last++
-			}
-		}
+		top := 1<<learnt | c.tree(in.and(length), v>>rest, learnt)
+		*last = top<<rest | c.random(v, rest)
 	}
 	return *last
 }

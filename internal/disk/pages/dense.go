@@ -60,7 +60,7 @@ func newDense(r *deltaReader, writing bool, coded []byte) *dense {
 
 func (d *dense) recycle() {
 	d.deltaReader, d.fresh, d.coder.data = nil, node{}, nil
-	if d.cellCoder.reset() {
+	if d.reset(); cap(d.apart) <= blockSize {
 		denses.Put(d)
 	}
 }
@@ -110,7 +110,7 @@ func (*Encoder) EncodeDense(base Source, sum Checksum, c Changes) (delta []byte,
 	}
 	coded := d.coder.finish()
 	format, apart := byte(formatPlain), d.apart
-	if len(apart) >= compressFrom {
+	if len(apart) >= compressFrom/4 {
 		if e.body.scratch = Compress(e.body.scratch[:0], apart); len(e.body.scratch) < len(apart) {
 			format, apart = formatCompressed, e.body.scratch
 		}

@@ -43,13 +43,11 @@ type cellCoder struct {
 // newRow has in earlier the one before it with the same row id, counted from 1.
 type newRow struct{ from, to, earlier int }
 
-// reset reports whether the scratch is small enough to keep.
-func (c *cellCoder) reset() bool {
+func (c *cellCoder) reset() {
 	c.rows, c.built, c.source = c.rows[:0], c.built[:0], 0
 	clear(c.latest)
 	clear(c.values[:cap(c.values)])
 	clear(c.like[:cap(c.like)])
-	return cap(c.built) <= maxHistory
 }
 
 func (c *cellCoder) loadRow(i int) []value {
@@ -91,6 +89,9 @@ func (d *dense) cell(kind byte, index int, like likeCell, _ int) []byte {
 		in = in.and(min(v.serial, blobType))
 	}
 	count := d.bounded(in, len(d.values), firstColumn+maxHeader)
+	if len(d.built) > maxHistory {
+		d.fail("it has too many new rows")
+	}
 	if count < firstColumn {
 		return d.text(in.and(0), fresh, d.bounded(in.and(1), len(fresh), maxNewCell), like.bytes)
 	}

@@ -59,7 +59,8 @@ func valuesOf(dst []value, kind byte, cell []byte) []value {
 	if len(cell) < minCell || len(cell) > maxNewCell {
 		return dst[:0]
 	}
-	values, at := append(dst[:0], value{}, value{}), 0
+	values, at := dst[:0], 0
+	values = append(values, value{}, value{})
 	if hasChild(kind) {
 		values[childValue], at = integer(int64(binary.BigEndian.Uint32(cell))), childBytes
 	}

@@ -10,14 +10,17 @@ import (
 
 // The nameplate's first line names the folder's format, and a program refuses a format that it doesn't know.
 // Format 2 has records of which a program without levels would ignore a part. Format 3 adds the node's log, without
-// which a program would forget its latest votes and commits.
+// which a program would forget its latest votes and commits. Format 4 may have dense deltas there, which it would take for damage.
 const (
 	firstFormatLine  = "strandline data folder, format 1\n"
 	secondFormatLine = "strandline data folder, format 2\n"
-	formatLine       = "strandline data folder, format 3\n"
+	thirdFormatLine  = "strandline data folder, format 3\n"
+	formatLine       = "strandline data folder, format 4\n"
 )
 
-func isEarlierFormat(line string) bool { return line == firstFormatLine || line == secondFormatLine }
+func isEarlierFormat(line string) bool {
+	return line == firstFormatLine || line == secondFormatLine || line == thirdFormatLine
+}
 
 // checksummed adds a line with the checksum of the rest. Every format ends so, which tells a later one from a flipped bit.
 func checksummed(body string) []byte {

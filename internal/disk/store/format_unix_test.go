@@ -10,6 +10,7 @@ import (
 func TestRaisingTheFormatDoesNotPassForACopy(t *testing.T) {
 	testRaisingTheFormat(t, firstFormatLine)
 	testRaisingTheFormat(t, secondFormatLine)
+	testRaisingTheFormat(t, thirdFormatLine)
 }
 
 func testRaisingTheFormat(t *testing.T, from string) {

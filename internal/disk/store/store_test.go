@@ -86,7 +86,7 @@ func TestOpenRefusesWhatItMustNotReplace(t *testing.T) {
 	for name, want := range map[string]string{keyFile: "restore it from a backup", nameplateFile: "newer version"} {
 		fs := vfs.NewMem()
 		ok(t, open(t, "data", Options{FS: fs}).Close())
-		ok(t, folder{fs, "data"}.write(name, checksummed("strandline data folder, format 4\n")))
+		ok(t, folder{fs, "data"}.write(name, checksummed("strandline data folder, format 5\n")))
 		if _, err := Open("data", Options{FS: fs}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: %v", name, err)
 		}

@@ -202,7 +202,7 @@ func TestSlowClockAdmitsNoExpiredInvitation(t *testing.T) {
 func TestFlippedVersionIsDamageNotALaterFormat(t *testing.T) {
 	s := newStage(t, true)
 	s.must(s.harmDisk(s.voters[1], func(m *machine) error {
-		return replaceInFiles(m.process.Data, "data folder, format 3", "data folder, format 7")
+		return replaceInFiles(m.process.Data, "data folder, format 4", "data folder, format 7")
 	}))
 }
 

@@ -2,11 +2,11 @@ package feed
 
 import (
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/timing"
-	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
 )
@@ -21,8 +21,6 @@ const (
 	keptLeaps = 4
 )
 
-var encoders = sync.Pool{New: func() any { return new(pages.Encoder) }}
-
 // editions are the states to which a strand's slow subscribers are brought, whenever their slots come.
 // So they all take the same leaps, and each commit is encoded once.
 type editions struct {
@@ -35,6 +33,8 @@ type editions struct {
 	// trail starts at the latest edition. It is nil while the strand is too quiet for leaps.
 	trail *replica.Trail
 	leaps []*wire.Entry
+	// dense says that those are, as they can be while no older program takes them.
+	dense bool
 }
 
 // edition returns the index to which slow subscribers are to be brought now. It makes an edition if one is due.
@@ -45,7 +45,7 @@ func (s *Source) edition(t turn) uint64 {
 	}
 	e.pace = paceAfter(e.pace, t.now.Sub(e.madeAt), t.Position-e.position)
 	busy := t.Index >= e.index+minLeap && t.now.Sub(e.next) < idlePace
-	if !busy || e.trail == nil || !e.leap(t) {
+	if !busy || e.trail == nil || !e.leap(t, s.allReadDense()) {
 		e.endLeaps()
 		if e.index = t.Index; busy {
 			e.trail = s.Replica.Trail(t.Index)
@@ -53,6 +53,18 @@ func (s *Source) edition(t turn) uint64 {
 	}
 	e.position, e.madeAt, e.next = t.Position, t.now, nextSlot(s.born, t.now.Add(e.pace-slowPace), slowPace)
 	return e.index
+}
+
+func (s *Source) readsDense(device ids.Device) bool { return s.Paths.Level(device) >= level.Ledger }
+
+// allReadDense passes over a subscriber that the network has forgotten, which is sent no dense leap either way.
+func (s *Source) allReadDense() bool {
+	for device, sub := range s.subscribers {
+		if sub.leaps && !s.readsDense(device) && s.Paths.Level(device) != level.None {
+			return false
+		}
+	}
+	return true
 }
 
 // paceAfter returns how long to wait for the next edition, if the latest has gathered so many commits in some time.
@@ -73,12 +85,13 @@ func (e *editions) endLeaps() {
 }
 
 // leap moves the edition to the replica's head, and reports false if the entries since the last can't be merged.
-func (e *editions) leap(t turn) bool {
-	encoder, _ := encoders.Get().(*pages.Encoder)
-	defer encoders.Put(encoder)
-	merged, trail := e.trail.Leap(encoder, t.State)
+func (e *editions) leap(t turn, dense bool) bool {
+	merged, trail := e.trail.Leap(t.State, dense)
 	if merged == nil {
 		return false
+	}
+	if dense != e.dense {
+		e.leaps, e.dense = nil, dense
 	}
 	leap := &wire.Entry{Index: merged.GetIndex(), Term: merged.GetTerm(), Data: merged.GetData(), Skipped: merged.GetIndex() - e.index - 1}
 	e.trail.Close()

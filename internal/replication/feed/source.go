@@ -365,7 +365,7 @@ func (s *Source) serve(device ids.Device, sub *subscriber, t turn) time.Time {
 		return sub.dueAt()
 	}
 	// A storage device's log is for others too.
-	merges := slow && sub.leaps && !t.Roster.Devices.Get(device).Storage
+	merges := slow && sub.leaps && !t.Roster.Devices.Get(device).Storage && (!s.editions.dense || s.readsDense(device))
 	m := s.messageFor(sub, goal, merges, t)
 	if m == nil || sub.sent < t.LogFrom(device) || !sub.suits(m, t.horizon.index) {
 		s.drop(device, &wire.Feed{TooFarBehind: true, Applied: t.Index})

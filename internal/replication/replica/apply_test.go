@@ -153,7 +153,7 @@ func (h *history) leapsOf(t testing.TB, size int) (leaps []*raftpb.Entry) {
 	trail := source.Trail(1)
 	for entries := range slices.Chunk(h.entries, size) {
 		follow(source, entries)
-		leap, next := trail.Leap(new(pages.Encoder), source.State())
+		leap, next := trail.Leap(source.State(), len(leaps)%2 == 0)
 		if leap == nil {
 			t.Fatal("no leap to", source.State().Index)
 		}

@@ -16,7 +16,7 @@ import (
 // stored and decoded once. It has the last one's index and term, and never spans a change of members or voters.
 
 // maxLeapPages bounds the work of making a leap. A run that changes more gains little from merging.
-const maxLeapPages = 4096
+const maxLeapPages = pages.MaxDense
 
 // minBulkBytes is more than the entries that change a few pages again and again add up to.
 const minBulkBytes = 1 << 20
@@ -82,7 +82,8 @@ func (t *Trail) Close() {
 
 // Leap returns an entry that leads from the trail's start to the replica's head, and a new trail that starts there.
 // It returns nil for both if the entries in between can't be merged, or if the members are not those of known.
-func (t *Trail) Leap(encoder *pages.Encoder, known *State) (*raftpb.Entry, *Trail) {
+// Programs below level 4 can't read a dense one.
+func (t *Trail) Leap(known *State, dense bool) (*raftpb.Entry, *Trail) {
 	r, from := t.from.replica, t.from
 	r.mu.Lock()
 	unlock := sync.OnceFunc(r.mu.Unlock)
@@ -98,7 +99,7 @@ func (t *Trail) Leap(encoder *pages.Encoder, known *State) (*raftpb.Entry, *Trai
 	isBulk := next.logBytes > t.logBytes+max(uint64(len(numbers))*pages.Size/2, minBulkBytes)
 	if sameShape && len(numbers) <= maxLeapPages && !isBulk {
 		// Nor is a leap of use that is larger than its entries, as it is if they copy from a parcel.
-		if delta, ok := difference(encoder, from, head, numbers); ok && uint64(len(delta))+t.logBytes <= next.logBytes+minBulkBytes/16 {
+		if delta, ok := difference(from, head, numbers, dense); ok && uint64(len(delta))+t.logBytes <= next.logBytes+minBulkBytes/16 {
 			batch := &wire.Batch{
 				Before: uint64(from.Checksum), After: uint64(head.Checksum), Commits: head.Position - from.Position,
 				Delta: delta, Tables: tables, LeapsFrom: from.Index,
@@ -111,7 +112,7 @@ func (t *Trail) Leap(encoder *pages.Encoder, known *State) (*raftpb.Entry, *Trai
 }
 
 // difference encodes the listed pages. It fails if either snapshot has expired.
-func difference(encoder *pages.Encoder, from, to Snapshot, numbers []uint32) (delta []byte, ok bool) {
+func difference(from, to Snapshot, numbers []uint32, dense bool) (delta []byte, ok bool) {
 	changes := pages.Changes{Count: to.Count(), Pages: make(map[uint32]*pages.Page, len(numbers))}
 	for _, n := range numbers {
 		if n >= to.Count() {
@@ -124,6 +125,10 @@ func difference(encoder *pages.Encoder, from, to Snapshot, numbers []uint32) (de
 			}
 		}
 	}
-	delta, sum, err := encoder.Encode(from, from.Checksum, changes)
+	encode := new(pages.Encoder).Encode
+	if dense {
+		encode = new(pages.Encoder).EncodeDense
+	}
+	delta, sum, err := encode(from, from.Checksum, changes)
 	return delta, err == nil && sum == to.Checksum
 }
