@@ -230,6 +230,8 @@ func (p *port) Heard(peer ids.Device) time.Time {
 	return p.heard[peer]
 }
 
+func (p *port) GaveUp(peer ids.Device) bool { return p.Path(peer).Offline }
+
 func (*port) Repeat(ids.Device) {}
 
 func (*port) BusyUntil(ids.Device) time.Time { return time.Time{} }

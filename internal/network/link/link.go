@@ -196,12 +196,14 @@ type Network interface {
 	// Delivering reports whether any message of a lane to a peer has neither been acknowledged nor given up.
 	Delivering(to ids.Device, lane Lane) bool
 	// Estimate describes the route to a peer, from all packets but bulk. It outlasts sleep.
-	// Like Delay, Heard, BusyUntil and Level, it takes no lock.
+	// Like Delay, Heard, GaveUp, BusyUntil and Level, it takes no lock.
 	Estimate(peer ids.Device) Estimate
 	// Delay returns just that estimate's round trip, which is zero if it is not known.
 	Delay(peer ids.Device) time.Duration
 	// Heard returns when a packet last came from a peer, or the zero time.
 	Heard(peer ids.Device) time.Time
+	// GaveUp reports whether the messages for a peer have been given up since then.
+	GaveUp(peer ids.Device) bool
 	// BusyUntil returns until when a peer's silence means that it, or the relay to it, is busy. A relay could make that up.
 	BusyUntil(peer ids.Device) time.Time
 	// BulkFrom counts the bytes that have come from a peer in the Bulk lane, those of unfinished messages included.

@@ -48,6 +48,7 @@ type Paths interface {
 	UnsentOf(to ids.Device, strand ids.Strand) int
 	Delivering(to ids.Device, lane link.Lane) bool
 	Heard(peer ids.Device) time.Time
+	GaveUp(peer ids.Device) bool
 	Delay(peer ids.Device) time.Duration
 	Path(peer ids.Device) link.Path
 	Level(peer ids.Device) level.Level
@@ -283,16 +284,16 @@ func (s *Source) push(isSpare bool) {
 			sub.wanted = max(sub.wanted, t.Index)
 		}
 		s.callAgain(device, sub, t)
-		if !serving || !t.Admits(device) || t.Roster.MayGetPages(device, s.Paths.Level) != nil {
-			s.drop(device, &wire.Feed{Declined: true})
-			continue
-		}
 		next := sub.dueAt()
-		if sub.use == wire.Follow_READING || rosterChanged || isSpare && !next.After(t.now) && time.Since(t.now) < longestPush {
-			next = s.serve(device, sub, t)
-		}
-		if s.subscribers[device] == nil {
-			continue
+		if !serving || rosterChanged || sub.awaitsMessage(t) && (sub.use == wire.Follow_READING || isSpare && time.Since(t.now) < longestPush) {
+			if !serving || !t.Admits(device) || t.Roster.MayGetPages(device, s.Paths.Level) != nil {
+				s.drop(device, &wire.Feed{Declined: true})
+			} else {
+				next = s.serve(device, sub, t)
+			}
+			if s.subscribers[device] == nil {
+				continue
+			}
 		}
 		next, awaited = task.Later(next, t.now), awaited || sub.use < wire.Follow_UNUSED
 		if due.note(sub, next); sub.owed || sub.sent < t.Index {
@@ -344,7 +345,7 @@ func (s *Source) take(r request, t turn) {
 
 // serve sends a subscriber its next message if that is due, and returns when the one after may go.
 func (s *Source) serve(device ids.Device, sub *subscriber, t turn) time.Time {
-	if !sub.owed && sub.sent >= t.Index || sub.dueAt().After(t.now) {
+	if !sub.awaitsMessage(t) {
 		return sub.dueAt()
 	}
 	if sub.unheardSince.IsZero() && s.hasGone(device, sub, t.now) {
@@ -412,8 +413,13 @@ func (s *Source) hasGone(device ids.Device, sub *subscriber, now time.Time) bool
 	if !heard.Before(sub.sentAt) || now.Sub(heard) < newsFor {
 		return false
 	}
+	// Most subscribers hold their acknowledgements for seconds, and to ask for a path takes the network's lock.
+	longSilent := now.Sub(heard) > 2*livePeriod
+	if !longSilent && !s.Paths.GaveUp(device) {
+		return false
+	}
 	path := s.Paths.Path(device)
-	return path.Offline || path.Kind == link.NoPath && now.Sub(heard) > 2*livePeriod
+	return path.Offline || path.Kind == link.NoPath && longSilent
 }
 
 func (s *Source) drop(device ids.Device, notice *wire.Feed) {

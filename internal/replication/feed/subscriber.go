@@ -54,6 +54,10 @@ func (sub *subscriber) dueAt() time.Time {
 	return sub.notBefore
 }
 
+func (sub *subscriber) awaitsMessage(t turn) bool {
+	return (sub.owed || sub.sent < t.Index) && !sub.dueAt().After(t.now)
+}
+
 // suits reports whether the feed should carry the subscriber's next message, given the index up to which entries are old.
 func (sub *subscriber) suits(m *message, old uint64) bool {
 	if m.isLarge() {
