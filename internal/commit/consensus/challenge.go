@@ -71,10 +71,13 @@ func (g *Group) tookEntries(now time.Time, bytes int) {
 }
 
 // challengeIfAwaited keeps looking for a while after a device has waited in vain, since the voters take that long to compare.
+// A busy strand's follower looks too: a very slow leader's next append may be seconds away.
 func (g *Group) challengeIfAwaited() {
 	if now := time.Now(); now.Sub(g.wanted) < timing.Search {
 		g.challenge(now, 0)
 		g.lookIn(2 * beat)
+	} else if g.watching {
+		g.challenge(now, vitals.Severe)
 	}
 }
 
