@@ -92,7 +92,9 @@ func (m *machine) watchLeader(now time.Time) {
 		m.due(now, now.Add(min(patience, freshFor)))
 		return
 	}
-	if m.leaderLags() {
+	// A trickle of late verdicts would hide a successor too, and the network's estimate can take seconds to show why they are late.
+	trickles := now.Sub(deliveryAt(oldest).sentAt) > freshFor && m.progressAt.After(deliveryAt(oldest).sentAt)
+	if m.leaderLags() || trickles && now.Sub(m.timeOf(m.issued)) >= answerLife {
 		m.poll(now, wire.Probe_EXPECTANT)
 	}
 	since := task.Later(deliveryAt(oldest).sentAt, m.progressAt)
