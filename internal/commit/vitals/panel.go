@@ -205,7 +205,8 @@ func (p *Panel) takeRound(now time.Time) bool {
 	}
 }
 
-// watchWork asks for one round when steady work dries up, since that is also how a very slow leader shows.
+// watchWork asks for rounds when steady work dries up, since that is also how a very slow leader shows. The first may
+// fall in a mere lull, just before the leader slows, so they go on at doubling gaps until one is a second into the silence.
 func (p *Panel) watchWork(now time.Time) {
 	switch gap := now.Sub(p.paid); {
 	case p.entries >= entriesPerRound && gap < time.Second:
@@ -214,6 +215,9 @@ func (p *Panel) watchWork(now time.Time) {
 		p.paid, p.overdue = now, time.Time{}
 	case !p.overdue.IsZero() && now.After(p.overdue):
 		p.owed, p.overdue = max(p.owed, 1), time.Time{}
+		if gap < time.Second {
+			p.overdue = now.Add(gap)
+		}
 	}
 }
 
