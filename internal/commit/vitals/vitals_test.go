@@ -448,3 +448,22 @@ func TestAMonitorRestsThoughItsLastStrandLeftAmidWork(t *testing.T) {
 		t.Error("it is still being stepped")
 	}
 }
+
+func TestALeaderThatSlowsDuringALullIsFoundOut(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(3, seed)
+		follower := w.nodes[1].panel
+		w.commit(100, 5*time.Second)
+		for follower.entries > 0 { // until work has just paid for a round
+			w.commit(100, 10*ms)
+		}
+		for rounds := len(follower.rounds); len(follower.rounds) == rounds; {
+			w.sleep(10 * ms)
+		}
+		w.sleep(30 * ms) // the lull's first round has been answered
+		w.nodes[0].ailment = delayed(time.Second)
+		if w.sleep(3 * time.Second); follower.Gain(w.now, deviceAt(0)) < Severe {
+			t.Errorf("seed %d: it was not", seed)
+		}
+	}
+}
