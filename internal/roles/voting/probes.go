@@ -58,7 +58,8 @@ func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
 	} else if v != nil {
 		v.group.Recall()
 	} else {
-		if p.GetNeed() != wire.Probe_CURIOUS && s.isOnlyVoter() && s.IsStorage(s.Device.Self) {
+		// The seat may be taken, and an election won, long before the device asks again.
+		if p.GetNeed() != wire.Probe_CURIOUS && s.IsStorage(s.Device.Self) {
 			s.askers.note(a)
 		}
 		s.reclaimSoon()
