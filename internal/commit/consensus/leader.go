@@ -357,7 +357,7 @@ func (g *Group) ResignTo(fit func(ids.Device) bool) (begun bool) {
 
 // Offer is ResignTo for a cause that a member can repeat at will. Writes wait for an offer that isn't taken up,
 // so no voter gets two within a pause.
-func (g *Group) Offer(fit func(ids.Device) bool, pause time.Duration) {
+func (g *Group) Offer(fit func(ids.Device) bool, pause time.Duration) (begun bool) {
 	g.do(func() {
 		maps.DeleteFunc(g.offered, func(_ ids.Device, at time.Time) bool { return time.Since(at) >= pause })
 		if !g.isLeader() || !g.handOverTo(func(d ids.Device) bool { return g.offered[d].IsZero() && fit(d) }) {
@@ -366,6 +366,7 @@ func (g *Group) Offer(fit func(ids.Device) bool, pause time.Duration) {
 		if g.offered == nil {
 			g.offered = map[ids.Device]time.Time{}
 		}
-		g.offered[g.device(g.heir)] = g.handedOver
+		g.offered[g.device(g.heir)], begun = g.handedOver, true
 	})
+	return begun
 }

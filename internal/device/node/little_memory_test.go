@@ -212,20 +212,25 @@ func TestAQueuedWriteThatNobodyCanLeadHoldsUpNoLaterOne(t *testing.T) {
 }
 
 func TestAQueuedWriteWaitsForAnAbsentVoterThatCanLeadIt(t *testing.T) {
-	run(t, 3, 1, func(c *cluster) {
-		member, large := c.devices[3], c.devices[2]
-		large.stop()
-		for _, voter := range c.devices[:2] {
-			voter.startWithMemory(310 * megabyte)
-		}
-		c.eventually("a commit", func() bool { _, err := member.exec(increment); return err == nil })
-		first := member.queue("INSERT INTO t SELECT 0, printf('%.1000000c', 'x') FROM generate_series(1, 72)")
-		member.queue(increment)
-		time.Sleep(3 * time.Second)
-		member.wantWaiting(2)
-		large.start()
-		member.wantOutcome(first, outbox.Committed)
-	})
+	// After the longer absence, the outbox's tries are so far apart that the leader forgets who answered at the last.
+	for _, absence := range []time.Duration{3 * time.Second, 20 * time.Second} {
+		t.Run(absence.String(), func(t *testing.T) {
+			run(t, 3, 1, func(c *cluster) {
+				member, large := c.devices[3], c.devices[2]
+				large.stop()
+				for _, voter := range c.devices[:2] {
+					voter.startWithMemory(310 * megabyte)
+				}
+				c.eventually("a commit", func() bool { _, err := member.exec(increment); return err == nil })
+				first := member.queue("INSERT INTO t SELECT 0, printf('%.1000000c', 'x') FROM generate_series(1, 72)")
+				member.queue(increment)
+				time.Sleep(absence)
+				member.wantWaiting(2)
+				large.start()
+				member.wantOutcome(first, outbox.Committed)
+			})
+		})
+	}
 }
 
 // This test is expected to fail: it passes only for as long as the fault is there. See journal/memory-budget.md.

@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -55,6 +56,8 @@ type voter struct {
 	searches atomic.Int32
 	// shortages paces the handovers that a lack of room or memory causes, since every voter may lack the same.
 	shortages rate.Sometimes
+	// offering is set while offerToMoreMemory runs.
+	offering atomic.Bool
 }
 
 func (v *voter) stop(h halt) {
@@ -194,13 +197,22 @@ func (v *voter) backedUp() bool {
 	return 1+len(open) < council.Majority(v.Replica.State().Council())
 }
 
+// offerToMoreMemory waits for the voters of a quiet strand to answer. By the write's next try, their answers would be too old.
+func (v *voter) offerToMoreMemory() {
+	defer v.offering.Store(false)
+	ctx, cancel := context.WithTimeout(v.Context(), timing.Answer)
+	defer cancel()
+	fit := func(d ids.Device) bool { return v.mayHaveMoreMemory(d) && !v.Cramped(d) }
+	for !v.group.Offer(fit, timing.Complaint) && !v.hasMostMemory() && task.Sleep(ctx, timing.FirstRetry) {
+	}
+}
+
 // short lets another voter try a transaction that this one can't run.
 func (v *voter) short(cause error) {
 	// The voters name their memory, so the lead need only go to one with more. That can't go round in a circle.
 	named := cause == sequencer.ErrShortOfMemory //nolint:errorlint // any failure with its code would match
-	if named {
-		fit := func(d ids.Device) bool { return v.mayHaveMoreMemory(d) && !v.Cramped(d) }
-		v.Go(func() { v.group.Offer(fit, timing.Complaint) })
+	if named && !v.offering.Swap(true) {
+		v.Go(v.offerToMoreMemory)
 	}
 	v.shortages.Do(func() {
 		if v.Log.Warn("a transaction was refused for want of room or memory", "cause", cause); !named {
