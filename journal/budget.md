@@ -98,4 +98,4 @@ The list is the node's and not the tenure's, since an idle strand is closed long
   In a class of their own both take about a second behind either. That class comes after feeds, so that a large copy doesn't cut those to their floor. (`TestACrowdsFeedsKeepNoVoterFromItsCopy`)
   Behind the same lines, reading one's own writes, a woken phone's fresh read, a removal's way to members and closing a node each took under a second.
 
-**Open:** `TestALeaderWithASlowLinkSoonCostsPaymentsNothing/30_kB_a_second` sometimes has a p99 of 5 s, with no change of leader. That was 1 run of 195 before the change to kicks, and 2 of 140 after it. Both builds have the classes, and we didn't find the cause.
+`TestALeaderWithASlowLinkSoonCostsPaymentsNothing/30_kB_a_second` failed 1 run of 195 before the change to kicks, and 2 of 140 after it. [Its causes](flaky-tests.md#a-leader-on-30-kb-a-second) lay elsewhere.

@@ -89,3 +89,29 @@ A trace of the process's memory had two peaks. One, of 150 MB, is the program's 
 
 For that moment Chromium keeps the blob's 18 MB in its main process, which the budget doesn't count. No test had covered the check, and `web/test/release.test.ts` now does.
 The download is 4.3 MB of 5, and varies by 0.3% from run to run.
+
+## A leader on 30 kB a second
+
+`TestALeaderWithASlowLinkSoonCostsPaymentsNothing/30_kB_a_second` failed about 1 run in 100. We guessed that the load's own noise passed for a surge, which excuses a slow leader. No trace showed that.
+To see near misses, a copy of the test printed each round and probe, and failed on a p99 of 400 ms from 3 s. From the second row on it failed on 200 ms from 2.7 s. The real one allows a second. The traces had three causes.
+
+| Build | Near misses | What they showed |
+|---|---|---|
+| As it was | 3 of 220 | A follower challenged only when an append came, and none came for over a second. So the lead moved at 2.8 s, and a phone was still refusing payments |
+| A busy strand's follower also challenges on its timer | 3 of 213 | The lead had moved by 1.8 s, but one phone asked nobody for up to 2 s more. Late verdicts kept trickling in, and its smoothed delay to the old leader was still under the 450 ms at which it polls |
+| And a phone polls while verdicts only trickle in | 2 of 211 | Only one follower had any rounds, so nobody backed it. The other had spent its one round for dried-up work in a lull, just before the fault |
+| And those rounds go on for a second, at doubling gaps | 0 of 307 | |
+
+None in 307 is weak evidence alone, so the second and third fixes have tests of their own: the last story of the courier's `slow_link.txt`, and `TestALeaderThatSlowsDuringALullIsFoundOut`. The first has none.
+They cost a busy strand that falls idle up to three more rounds, and a device with late verdicts a round of probes each 1.5 s, which is less than a silent leader costs it. `strandlab gray` was not run at full size.
+
+## A probe that came before the seat was taken
+
+`TestAnOrdinaryRestartNeedsOnlyAMajorityAndTheRelaysWord/one_relay_has_the_marks` failed 6 runs of 1,000. The voters wait 2 s for their relays, and until then forgot who had probed them, so the winner of the election told nobody.
+A device doesn't repeat an answered probe for 1.5 s, which in a quarter of the runs left the read under half a second of its four. Voters now keep those probes too. None of 1,200 runs failed, and the slowest ended 1.3 s sooner.
+
+## An offer whose answers went stale
+
+`TestAQueuedWriteWaitsForAnAbsentVoterThatCanLeadIt` failed once in about 25 runs. A leader that lacks the memory for a write offers the lead to a voter that has spoken in the last second, and otherwise calls the voters for its next try.
+But that try was the outbox's, whose pauses had grown past a second. So the lead moved only if something else happened to wake the strand, which took 48 s there. The leader now tries for 3 s.
+With an absence of 20 s the test failed 1 run of 3 before, and none of 30 after.
