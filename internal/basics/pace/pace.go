@@ -13,9 +13,6 @@ const (
 	Target = 60 * time.Millisecond
 	// Interval is how long a wait must stand above that to start the pressure.
 	Interval = 100 * time.Millisecond
-	// A queue stands if its wait stays above this.
-	standing   = Target / 3
-	firstBoost = 1
 	// With no wait, the pace is so much above the recent rate. It falls in proportion to the wait. A pace that was cut again and
 	// again while the wait stood would swing, since the work that made that was let in some time ago.
 	headroom = 0.3
@@ -43,8 +40,6 @@ type Pace struct {
 	least time.Duration
 	began time.Time
 	taken int
-	// stood says that a queue stood throughout the interval before.
-	stood bool
 
 	// The pace gives turns. Those that are earned are a floor under that.
 	turns, earned float64
@@ -65,10 +60,7 @@ func (p *Pace) Observe(now time.Time, wait time.Duration) {
 			length = Interval
 		}
 		p.steer(min(length, time.Minute))
-		p.stood, p.least, p.began, p.taken = p.least > standing, wait, now, 0
-	}
-	if !p.Pressed() && p.stood && p.least > standing && wait > Target {
-		p.boost, p.calm = firstBoost, 0
+		p.least, p.began, p.taken = wait, now, 0
 	}
 	pace := max(max(p.rate, leastRate*p.Least)*p.boost*(1+headroom*float64(Target-wait)/float64(Target)), p.Least)
 	p.turns = min(p.turns+pace*gap.Seconds(), 2+pace*burst.Seconds())
@@ -80,7 +72,7 @@ func (p *Pace) steer(length time.Duration) {
 	switch {
 	case p.least > Target:
 		p.boost, p.calm = min((1+cmp.Or(p.boost, 2))/2, 1.5), 0
-	case p.least > standing:
+	case p.least > Target/3:
 		p.calm = 0
 	default: // by 1% at first, and by 10% an interval after a second of calm
 		p.calm = min(p.calm+int(length/Interval), 10)
