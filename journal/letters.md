@@ -112,7 +112,7 @@ With the limit of three voters lifted, seed 114 of the test of two recoveries fa
 
 **What `strandlab nat` found.** In 3 runs of 20, a device that had just restarted got `unknown_outcome` for a second's payments. A trace showed a livelock.
 The host had called it before the visit was proved, and dropped that call at the next letter, but the device had taken it up. When that dead session closed, the device began a visit, whose first letter ended its older, live session at the host.
-It then fell back on that one, and so on for 4 s. Now a device begins no visit while it has any session with the host (`TestADeviceBeginsNoVisitWhileItHasASessionLeft`). The dropped call remains, and in the trace it cost 1.2 s.
+It then fell back on that one, and so on for 4 s. Now a device begins no visit while it has any session with the host (`TestADeviceBeginsNoVisitWhileItHasASessionLeft`). The dropped call still cost 1.2 s in the trace, so the host now keeps it (`TestAHostKeepsACallThatHasCrossedALetter`).
 
 **A write that was in doubt as the device fell asleep** could still have its verdict forged by a former voter, which knew its id and was in the sleeper's council. A test showed that for a queued write, one whose caller still waited, and one whose caller had gone: each was called rejected, and had committed.
 The earlier guards had asked whether the *write* had been sent to a confirmed leader. The rule now asks about the *device*: no word counts unless a majority has confirmed its council since it last slept, and within the minute for which a round was already trusted. The courier looks at the wall clock before each event, since a laptop can read a message before it is told that it has slept. Our first form only dated the last round by that clock, which answers from before the sleep could renew.

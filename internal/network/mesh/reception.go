@@ -43,10 +43,8 @@ func (m *Mesh) readLetter(now time.Time, from route, device ids.Device, kind let
 	}
 	// Answers go to the copy of the device that asked, unless that has since made a call.
 	if c := p.current; c != nil && c.Peer.Stamp < r.Peer.Stamp {
-		if c.Salvage(&p.queue); !c.Established() {
-			c.close()
-		}
-		p.current = nil
+		c.Salvage(&p.queue)
+		p.current = nil // a call that is out stays so, since the device may have taken it up
 	}
 	// A first letter may be a replay, so it shows nobody to be there, and doesn't take the verdict from a later letter's way.
 	if kind == letter.Later {

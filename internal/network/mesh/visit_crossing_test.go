@@ -32,3 +32,19 @@ func TestADeviceBeginsNoVisitWhileItHasASessionLeft(t *testing.T) {
 		}
 	})
 }
+
+// The host calls, since it can't yet tell the visit from a replay, and the device takes that call up.
+func TestAHostKeepsACallThatHasCrossedALetter(t *testing.T) {
+	inParish(t, func(p *parish) {
+		locked(p.phone.device, func() bool { p.phone.reserve(); p.phone.kick(); return true })
+		p.phone.awaitHomes(p, 1)
+		p.probe()
+		p.phone.Send(p.hub.id, link.Message{Lane: link.Urgent, Letter: true, Data: []byte("a later letter")})
+		p.hub.Send(p.phone.id, link.Message{Lane: link.Steady, Data: []byte("unasked")})
+		time.Sleep(3 * (phoneDelay + hubDelay))
+		p.within(4*(phoneDelay+hubDelay), p.pay())
+		if got := p.phone.next(p); string(got.message) != "unasked" {
+			p.Errorf("the device got %q", got.message)
+		}
+	})
+}
