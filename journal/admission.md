@@ -157,6 +157,26 @@ Rows add up. Figures are the share paid within a second, of those that began 5 t
 | The pace grows by 3% an interval at most, not 10% | 0.95, 0.13, 0.98. It was still pressed at the next stall, which is how we found that case |
 | Phones never call | 0.84, 1.00, 1.00. A downgraded host needs the call, so it takes the relay's word |
 
+## Hosts that took turns to be late
+
+At twice the load, 3 runs of 28 had under half of the crowd pay within a second, where the rest had about 65%. Counts for each host showed them out of step.
+While one refused its visitors, those got in at the other two, and probed them again and again for want of a leader: three to six letters a visit. That made those late in turn, and the insistent probes had them watch the leader, and sometimes replace it.
+
+Each figure is one crowd of 200 a second, and the share of it that paid within a second.
+
+| Rule | Share |
+|---|---|
+| None | 0.57, 0.33, 0.78, 0.73, 0.70, 0.58, 0.79, 0.71 |
+| The pressure starts at the recent rate, not 1.5 times that | 0.66, 0.56, 0.77, 0.76 |
+| The pace falls twice as steeply | 0.55, 0.46, 0.47, 0.42 |
+| The pressure starts at one long wait, with no interval | 0.72, 0.88, 0.86, 0.89, but any pause of 60 ms would press a host |
+| It starts as soon as a queue that has stood passes the target | 0.58 to 0.82 in eight. Committed and reverted |
+| **Voters that have answered are spared while only busy ones are lacking** | 0.75, 0.84, 0.89, 0.94, 0.73, 0.82 |
+| The last two together | 0.84 to 0.95 in six |
+
+The price is that a leader which dies while it is said to be busy is missed up to 2 s later by the devices that had been told so. Others insist as before. That was not measured.
+The hosts now carry nearly twice the usual load, so the test's crowd is three times that.
+
 ## What it replaced
 
 The relay's turnstile, the word that a host is swamped, and the courier's longer search at a crowded relay.

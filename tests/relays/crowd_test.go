@@ -11,7 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/packetnet"
 )
 
-// With twelve relays a host's packets come singly, and it can read about 130 payments' worth a second.
+// With twelve relays a host's packets come singly, and it can read about 180 payments' worth a second.
 func TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
@@ -30,9 +30,9 @@ func TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover(t *testing.T) {
 			p.offer(usual, time.Second) // or the next fault would catch the last of those
 		}
 
-		p.offer(2*usual, 3*time.Second)
-		crowd := p.offer(2*usual, 5*time.Second)
-		recovers("twice the load")
+		p.offer(3*usual, 3*time.Second)
+		crowd := p.offer(3*usual, 5*time.Second)
+		recovers("the crowd")
 
 		p.paying.Go(func() { p.restart[0](down) })
 		p.offer(usual, down)

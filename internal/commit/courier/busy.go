@@ -50,6 +50,21 @@ func (m *machine) onlyBusy(now time.Time) bool {
 	return busy > 0 && busy+answered >= council.Majority(m.council)
 }
 
+// waitsForBusy reports whether a round lacks only the answers of busy voters. Asking the others again would then just make them
+// busy too. Until a leader has answered, any that is merely silent may be a dead one. So may a busy one be, after a while.
+func (m *machine) waitsForBusy(now time.Time, led bool) (waits bool) {
+	for _, d := range council.Devices(m.council) {
+		switch p := m.probed[d]; {
+		case p.round <= m.answers[d].round:
+		case m.isBusy(now, d) && now.Sub(m.timeOf(p.owed)) < timing.RelayWord:
+			waits = true
+		case !led:
+			return false
+		}
+	}
+	return waits
+}
+
 // waitsItsTurn reports whether a query goes on though its search is over.
 func (m *machine) waitsItsTurn(now time.Time, q *query) bool {
 	if !m.onlyBusy(now) || m.due(now, q.began.Add(timing.Pursuit)) {

@@ -229,10 +229,16 @@ func (m *machine) retry(now time.Time, wanted round) {
 	}
 	need, voters := wire.Probe_EXPECTANT, council.Devices(m.council)
 	leads := func(d ids.Device) bool { return m.answers[d].round >= wanted && m.answers[d].GetLeading() }
-	if m.insist || m.answering(now) > 0 && (m.retries > 0 || !slices.ContainsFunc(voters, leads)) {
+	led := slices.ContainsFunc(voters, leads)
+	queued := !m.insist && m.waitsForBusy(now, led)
+	hasAnswered := func(d ids.Device) bool { return m.answers[d].round >= wanted }
+	reached := m.answering(now) > 0 || m.onlyBusy(now) && slices.ContainsFunc(voters, hasAnswered) // they may have been spared since
+	if m.insist || !queued && reached && (m.retries > 0 || !led) {
 		need = wire.Probe_INSISTENT
 	}
-	worthAsking := func(d ids.Device) bool { return m.worthAsking(now, d, wanted, need) }
+	worthAsking := func(d ids.Device) bool {
+		return (!queued || !hasAnswered(d)) && m.worthAsking(now, d, wanted, need)
+	}
 	if slices.ContainsFunc(voters, worthAsking) {
 		m.askFor(now, voters, need, worthAsking)
 	} else {
