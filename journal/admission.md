@@ -175,7 +175,7 @@ Each figure is one crowd of 200 a second, and the share of it that paid within a
 | The last two together | 0.84 to 0.95 in six |
 
 The price is that a leader which dies while it is said to be busy is missed up to 2 s later by the devices that had been told so. Others insist as before. That was not measured.
-The hosts now carry nearly twice the usual load, so the test's crowd is three times that.
+The hosts now carry nearly twice the usual load, so the test's crowd is 250 a second. At 300 it ran out of phones, which made the share seem larger.
 
 ## What it replaced
 

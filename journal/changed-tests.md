@@ -708,7 +708,7 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 |---|---|
 | `TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded` is now part of `TestThinRelaysRecoverOnceAPeakHasPassed`, which had the same load, and keeps its demand. The later share must be 0.9, not 0.7, and that at the peak at least 0.3. That the peak fills the relays was inferred from a share of at most 0.6, which sound runs came within 0.02 of. They must now send 80% of their caps, with a share of at most 0.7 | Not yet read |
 | `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` demands 0.9 throughout, where it had 0.8, an expected failure 5 s after the stall, and 0.5 after 20 s. A second of the usual load now follows each measured spell, since the stall caught the last 8% of the one before it | Not yet read |
-| That test's crowd is three times the usual load, since twice that is often no longer too large (up to 94% paid within a second). Its limits are unchanged | Not yet read |
+| That test's crowd is 250 a second, since 200 is often no longer too many (up to 94% paid within a second). It has 1,728 phones, not 1,200, which that crowd would use up. As before, 80 a second must pay within a second, which is now a share of 0.32 and was 0.4 | Not yet read |
 | The liar in `TestALyingRelayHoldsADeviceUpOnlyBriefly` dropped the phone's packets, while its words bypassed the connection. So it seemed dead at a keepalive, which drew four pings and could free the phone early. It now answers pings, and drops what is for the host. The limits are unchanged | Not yet read |
 ### Large strands
 

@@ -16,8 +16,8 @@ func TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) })
-		const usual, down = 100, 4 * time.Second
-		p := newPaydayOf(t, 12, 0, 25)
+		const usual, tooMany, down = 100, 250, 4 * time.Second
+		p := newPaydayOf(t, 12, 0, 36) // so that the crowd never runs out of phones
 		var stalledUntil atomic.Int64
 		stall := func(now time.Time) time.Duration { return max(time.Unix(0, stalledUntil.Load()).Sub(now), 0) }
 		for _, ip := range p.hostIPs {
@@ -30,8 +30,8 @@ func TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover(t *testing.T) {
 			p.offer(usual, time.Second) // or the next fault would catch the last of those
 		}
 
-		p.offer(3*usual, 3*time.Second)
-		crowd := p.offer(3*usual, 5*time.Second)
+		p.offer(tooMany, 3*time.Second)
+		crowd := p.offer(tooMany, 5*time.Second)
 		recovers("the crowd")
 
 		p.paying.Go(func() { p.restart[0](down) })
@@ -45,7 +45,7 @@ func TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover(t *testing.T) {
 		shares["20 s after the stall"] = p.offer(usual, 2*time.Second)
 
 		p.paying.Wait()
-		if t.Logf("%.2f of the crowd paid within a second", crowd()); crowd() < 0.4 || crowd() > 0.9 {
+		if t.Logf("%.2f of the crowd paid within a second", crowd()); crowd()*tooMany < 0.8*usual || crowd() > 0.9 {
 			t.Error("the crowd must be too large, and most of the usual number must pay")
 		}
 		for when, share := range shares {
