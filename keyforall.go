@@ -65,7 +65,8 @@ func (n *Node) CommitRecoveryKey(ctx context.Context, draft string) (KeyForAll, 
 	}
 	outcomes := convert(inner.Unopened(), func(u node.Unopened) StrandOutcome { return outcomeOf(u.Name, u.ID.String(), u.Err()) })
 	outcomes = append(outcomes, eachStrand(n, func(s *Strand) StrandOutcome {
-		if p := s.strand(); p.Removed() || p.Hosted() || !p.Admission().Joined() {
+		p := s.strand()
+		if r, _ := p.Roster(); p.Removed() || !p.Admission().Joined() || r != nil && r.Devices.Get(inner.Device()).Host {
 			return StrandOutcome{}
 		}
 		return outcomeOf(s.Name(), s.ID(), s.strand().OfferKey(ctx, true))
@@ -88,7 +89,7 @@ func parseKeyForAll(text string) (invite.RecoveryKey, ed25519.PrivateKey, error)
 // pool with that address. It takes the key from o.RecoveryKey, and is otherwise [Node.Join] for each.
 //
 // It returns every strand that it has found, even with an error. After [ErrUnknownOutcome] some are still to do, or there may
-// be others: call it again. One in which the key has ended is no error unless all are, since only its admin can help.
+// be others: call it again. One that refuses the key is no error unless all do, since a repeat can't help.
 func (n *Node) JoinAll(ctx context.Context, pool string, o JoinOptions) ([]StrandOutcome, error) {
 	_, private, err := parseKeyForAll(o.RecoveryKey)
 	if err := cmp.Or(err, roster.CheckName(o.DeviceName)); err != nil {
@@ -123,7 +124,7 @@ func judgeReturn(outcomes []StrandOutcome, unsearched error) error {
 		switch {
 		case o.Done:
 			done++
-		case slices.Contains([]failure.Code{ErrInviteInvalid, ErrInviteUsed, ErrRemoved}, o.Code):
+		case slices.Contains([]failure.Code{ErrInviteInvalid, ErrInviteUsed, ErrRemoved, ErrInvalid, ErrTooLarge}, o.Code):
 			state = o.Message
 		default:
 			state, toDo = "still to do, since "+o.Message, toDo+1

@@ -149,6 +149,8 @@ type Removal struct {
 	Position Position `json:"position"`
 	// RecoveryKeys can still bring the removed device's member back. Offer to revoke them.
 	RecoveryKeys []KeyLeft `json:"recovery_keys,omitempty"`
+	// ReplacedBy is a device that such a key had already put in its place. That stays, so check that it is no thief's.
+	ReplacedBy string `json:"replaced_by,omitempty"`
 }
 
 // KeyLeft is a recovery key's id, the device that made it, and when.
@@ -183,5 +185,6 @@ func (s *Strand) remove(ctx context.Context, who string, o RemoveOptions) (Remov
 			err = failure.Unfinished(err, "%v. But %s", err, advice)
 		}
 	}
-	return Removal{receipt.Position, roster.KeysLeft(receipt.Results)}, err
+	left := roster.LeftBy(receipt.Results)
+	return Removal{receipt.Position, left.RecoveryKeys, left.ReplacedBy}, err
 }

@@ -378,7 +378,7 @@ func (n *Node) Join(ctx context.Context, link string, o JoinOptions) (*Strand, e
 
 func (s *Strand) finishJoining(ctx context.Context, l invite.Link, o JoinOptions) (err error) {
 	if o.RecoveryKey != "" { // first, since it may refuse the whole call
-		err = s.removeLost(ctx, l.PublicKey())
+		err = s.removeLost(ctx, l)
 	}
 	if err == nil && o.NoCopy { // the device may have joined before, with a copy
 		err = s.DropCopy(ctx)

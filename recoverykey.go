@@ -3,7 +3,6 @@ package strandline
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"time"
@@ -100,8 +99,15 @@ func (s *Strand) recoverWithKey(ctx context.Context, o RecoverOptions) (Recovery
 
 // removeLost removes the device that made a recovery key, once this one has used the key. Repeating it does no harm,
 // even if that device has turned up and been invited back.
-func (s *Strand) removeLost(ctx context.Context, key ed25519.PublicKey) error {
-	switch usedHere, err := s.finishReplacing(ctx, invite.IDOf(key)); {
+func (s *Strand) removeLost(ctx context.Context, l invite.Link) error {
+	usedHere, err := s.finishReplacing(ctx, l.ID())
+	if err == nil && !usedHere { // it was a member already, so it has sent no redemption. A personal key's still removes the lost device
+		if err = s.strand().Admission().Redeem(ctx, l, "", s.strand().KeepsNoCopy()); err != nil {
+			return fmt.Errorf("the lost device may not be removed yet: %w", err)
+		}
+		usedHere, err = s.finishReplacing(ctx, l.ID())
+	}
+	switch {
 	case err != nil:
 		return fmt.Errorf("the lost device may not be removed yet: %w; the node keeps trying", err)
 	case !usedHere:

@@ -18,7 +18,7 @@ The paper holds a secret, which gives an Ed25519 key pair. The device keeps only
 | The lost device commits nothing afterwards | It is removed in that commit, with its links, before the new one gets its discovery key. A voter loses its storage there, and the strand takes no write until it has gone, as after [a choice](closing.md) |
 | It can't recover | `MayRecover` looks only at invitations, and this is none |
 | It ends with its member | Every removal of a member ends the keys of all its devices, removed ones too |
-| A thief's key can't outlast a removal unseen | The removal's result lists what it has left. One that doesn't say that it keeps keys ends them: so does an earlier release's, and a choice's. A revocation that comes too late fails, and names the device that came in |
+| A thief's key can't outlast a removal unseen | The removal's result lists what it has left. One that doesn't say that it keeps keys ends them: so does an earlier release's, and a choice's. A revocation that comes too late fails, and names the device that came in. So does the result of a plain removal, which at first said only that the device was gone |
 | A backup revives no key | That recovery ends them all. A device offers its key to each membership once, and afterwards only warns |
 | Hosts tell only the holder | The request is signed over the asker and the host. A strand in which the key has ended gives its name and no address, which would hold its relays' passes |
 
@@ -26,6 +26,7 @@ The paper holds a secret, which gives an Ed25519 key pair. The device keeps only
 
 - **Whoever acts first wins.** A thief with an unlocked phone can replace the key, as the owner of a stolen paper must be able to. The member then needs an admin, as before. Letting the older key work for a week would favour whoever stole the paper, and was not built.
 - A thief with the phone knows `P`, and so does a leader that has seen the key used. Either can enrol it in a strand of theirs on the pool, which a later `join --all` then joins. It gains them nothing in any other strand.
+- A member who has seen a key's id can enrol that id once its record is gone, as when its owner has left. That opens nothing, but the owner's device is then refused there, and warns until it makes a new key.
 - A recovery from a replica that lacks a key's use or revocation loses that, as it would a removal.
 
 ## Options

@@ -166,3 +166,26 @@ func TestANewPhoneRecoversFromABackup(t *testing.T) {
 	equal(t, must(fresh.RecoverFrom("jar", path, options+`, "confirm_members": true}`, longEnough)).Adopted, stamp.Position)
 	equal(t, coins(must(fresh.Strand("jar")), mobile.ReadFresh), 7)
 }
+
+func TestAPhoneReturnsWithItsKeyForAllStrands(t *testing.T) {
+	relay := must(strandline.StartRelay(strandline.RelayConfig{Dir: t.TempDir(), Listen: "127.0.0.1:0"}))
+	t.Cleanup(func() { _ = relay.Close() })
+	open := func() *mobile.Node {
+		phone := must(mobile.Open(&mobile.Config{Dir: t.TempDir(), Relays: relay.Address(), RelayedOnly: true}))
+		t.Cleanup(func() { _ = phone.Close() })
+		return phone
+	}
+	admin, lost, next, key := must(open().Create("jar", nil)), open(), open(), mobile.DraftRecoveryKey()
+	must(lost.Join(must(admin.Invite(nil)).Link, "ben"))
+	if made := decode[strandline.KeyForAll](lost.CommitRecoveryKeyJSON(key)); len(made.Strands) != 1 || !made.Strands[0].Done {
+		t.Fatalf("making the key gave %+v", made.Strands)
+	}
+	if removal := decode[strandline.Removal](admin.RemoveJSON(lost.Device(), false)); len(removal.RecoveryKeys) != 1 {
+		t.Fatalf("the removal gave %+v", removal)
+	}
+	wantCode(t, errOf(next.JoinAllJSON("no pool", key, true)), "invalid")
+	back := must(next.JoinWithRecoveryKey(must(admin.Address()), key))
+	must(back.Rename("", "Benedict"))
+	must(back.Leave())
+	must(admin.EraseNames("Benedict"))
+}

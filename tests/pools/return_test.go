@@ -54,10 +54,11 @@ func TestOneKeyBringsAMemberBackToAllItsStrands(t *testing.T) {
 		must(own.Exec(ctx, "CREATE TABLE t AS SELECT 1 AS n"))
 		members = append(members, own.Member())
 		w.same(len(must(must(admin.Strand("s2")).RemoveWith(ctx, lost.id, strandline.RemoveOptions{})).RecoveryKeys), 1)
+		next := w.newMachine(nil)
+		must(next.Join(ctx, must(must(admin.Strand("s0")).Invite(ctx, strandline.InviteOptions{For: "ben"})).Link, strandline.JoinOptions{}))
 		admin.stop()
 		time.Sleep(10 * time.Minute) // the hosts fold their guests
 
-		next := w.newMachine(nil)
 		next.returnWith(strandline.DraftRecoveryKey(), strandline.ErrNotFound)
 		for range 2 {
 			w.same(next.returnWith(key, nil), "s0: s1: s2: s9:")

@@ -3,7 +3,7 @@ import { StrandlineError } from './error.js'
 import { resultOf, type EventOf, type Operations, type RawResult } from './protocol.js'
 import { subscribeAnew } from './push.js'
 import { transact, type Transaction, type TransactionOptions } from './transaction.js'
-import type { Invitation, InviteOptions, KeyLeft, LinkDescription, Membership, RecoveryKey, Result, Statement, Value, Write } from './types.js'
+import type { Invitation, InviteOptions, LinkDescription, Membership, RecoveryKey, Removal, Result, Statement, Value, Write } from './types.js'
 
 export interface OpenOptions {
   /** A device belongs to one strand, so a site that uses several gives each a name. */
@@ -171,9 +171,9 @@ export class Device {
    * Removes a member or a device, and gives the recovery keys that outlast a device. A thief may have made those, so for
    * a stolen one set `revokeKeys`.
    */
-  async remove(who: string, { revokeKeys }: { revokeKeys?: boolean } = {}): Promise<{ recoveryKeys: KeyLeft[] }> {
+  async remove(who: string, { revokeKeys }: { revokeKeys?: boolean } = {}): Promise<Removal> {
     const left = await this.#connection.call('remove', { who, revokeKeys })
-    return { recoveryKeys: Array.isArray(left) ? left : [] } // an earlier release's worker gives a position, and leaves none
+    return typeof left === 'number' ? { recoveryKeys: [] } : left // an earlier release's worker gives a position, and leaves none
   }
 
   /** Changes a member's name. Only an admin may rename another member, or a confined one. */

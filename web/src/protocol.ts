@@ -1,6 +1,6 @@
 // What tabs and the worker say to one another. Tabs of different releases may meet, so these only ever gain fields.
 
-import type { Failure, Invitation, InviteOptions, KeyLeft, LinkDescription, Membership, RecoveryKey, Result, Statement, Value, Write } from './types.js'
+import type { Failure, Invitation, InviteOptions, LinkDescription, Membership, RecoveryKey, Removal, Result, Statement, Value, Write } from './types.js'
 
 export type RawResult = Omit<Result, 'rows' | 'values'> & { rows: Value[][] }
 
@@ -21,7 +21,7 @@ export interface Operations {
   erase: { args: object, result: null }
   invite: { args: InviteOptions, result: Invitation }
   revoke: { args: { id: string }, result: number }
-  remove: { args: { who: string, revokeKeys?: boolean }, result: KeyLeft[] | number }
+  remove: { args: { who: string, revokeKeys?: boolean }, result: Removal | number }
   rename: { args: { who: string, name: string }, result: number }
   eraseNames: { args: { who: string }, result: number }
   draftRecoveryKey: { args: object, result: string }

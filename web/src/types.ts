@@ -123,5 +123,10 @@ export interface Invitation extends LinkDescription {
 /** A secret to keep on paper, and the strand's address, which goes with it and admits nobody. `revoke` takes the id. */
 export interface RecoveryKey { id: string, key: string, address: string }
 
-/** A recovery key that has outlasted the device which made it. */
-export interface KeyLeft { id: string, device: string, made: Date }
+/** What a removed device has left behind it. */
+export interface Removal {
+  /** These can still bring its member back. */
+  recoveryKeys: { id: string, device: string, made: Date }[]
+  /** A device that such a key had already put in its place. That stays, so check that it is no thief's. */
+  replacedBy?: string
+}

@@ -54,7 +54,8 @@ var deviceOperations = map[string]func(*light.Device, call) (any, error){
 			return nil, failure.New(failure.Invalid, "say which member or device to remove")
 		}
 		left, err := d.Remove(c.ctx, c.key(), who, c.args.Get("revokeKeys").Truthy())
-		return listTo(left, func(k roster.KeyLeft) object { return object{"id": k.ID, "device": k.Device, "made": timeTo(k.Made)} }), err
+		keyTo := func(k roster.KeyLeft) object { return object{"id": k.ID, "device": k.Device, "made": timeTo(k.Made)} }
+		return object{"recoveryKeys": listTo(left.RecoveryKeys, keyTo), "replacedBy": unlessZero(left.ReplacedBy)}, err
 	},
 	"rename": func(d *light.Device, c call) (any, error) {
 		return d.Change(c.ctx, c.key(), roster.Rename(textIn(c.args, "who"), textIn(c.args, "name")))

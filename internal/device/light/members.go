@@ -43,7 +43,7 @@ func (d *Device) change(ctx context.Context, key string, op []byte) (txn.Receipt
 
 // Remove removes a member or device. All calls with one key, which must be random, are the same removal.
 // It returns the recovery keys that outlast a device, unless it is to revoke them.
-func (d *Device) Remove(ctx context.Context, key, who string, revokeKeys bool) ([]roster.KeyLeft, error) {
+func (d *Device) Remove(ctx context.Context, key, who string, revokeKeys bool) (roster.Left, error) {
 	attempt := 0
 	receipt, err := txn.Remove(ctx, who, !revokeKeys, func(r txn.Request) (txn.Receipt, error) {
 		if r.Harmless {
@@ -52,7 +52,7 @@ func (d *Device) Remove(ctx context.Context, key, who string, revokeKeys bool) (
 		attempt++ // under the same key, it would get the same refusal
 		return d.change(ctx, fmt.Sprint(key, "-", attempt), r.Op)
 	})
-	return roster.KeysLeft(receipt.Results), err
+	return roster.LeftBy(receipt.Results), err
 }
 
 // CommitRecoveryKey enrols a personal key for this strand, and returns a link with that and the strand's address. It can be repeated.

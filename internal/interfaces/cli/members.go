@@ -283,6 +283,9 @@ func (a *app) removeCommand() *cobra.Command {
 			} else if err == nil {
 				err = a.tell(removal, "Removed %s, who keeps what they had but gets nothing after position %d.", args[1], removal.Position)
 			}
+			if removal.ReplacedBy != "" {
+				a.note("A recovery key had already put the device %s in its place. Unless that is its member's own, remove it with --revoke-keys.", removal.ReplacedBy)
+			}
 			if err != nil || len(removal.RecoveryKeys) == 0 {
 				return err
 			}

@@ -228,7 +228,7 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 	// A joiner that never heard of its admission resumes here, with whatever link it has now, and leaves that unused.
 	if member, _, stranger := c.Authority(c.Actor); stranger == nil {
 		name, err := c.formerName(m)
-		return redemption(member, name, c.IsConfined(c.Actor)), err
+		return redemption(member, name, c.IsConfined(c.Actor)), cmp.Or(err, c.removeLost(m))
 	}
 	v, open := c.open(invite.IDOf(m.Key))
 	if !open || v.Secret != invite.SecretOf(m.Key) {

@@ -269,7 +269,7 @@ func (c *change) remove(who string, keepsKeys bool) (result []byte, err error) {
 		return nil, err
 	}
 	if keepsKeys && !t.Device.IsZero() {
-		result, err = keysLeftBy(c.Devices.Get(t.Device))
+		result, err = encodeLeft(c.Devices.Get(t.Device))
 	} else {
 		err = cmp.Or(c.notReplaced(c.Devices.Get(t.Device), ""), c.endKeysOf(t))
 	}

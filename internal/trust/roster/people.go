@@ -3,6 +3,7 @@ package roster
 import (
 	"encoding/binary"
 	"iter"
+	"strings"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -89,6 +90,13 @@ func (t Devices) All() iter.Seq[Device] {
 			d.unpack(fields(row))
 			return visit(d)
 		})
+	}
+}
+
+// mentioning visits those whose rows hold some text. It unpacks no other, since a stranger can have it called.
+func (t Devices) mentioning(text string) iter.Seq[Device] {
+	return func(visit func(Device) bool) {
+		t.rows.all(func(id, row string) bool { return !strings.Contains(row, text) || visit(t.Get(ids.Device([]byte(id)))) })
 	}
 }
 

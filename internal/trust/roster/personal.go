@@ -53,10 +53,7 @@ func (d Device) OpenKeys() []*PersonalKey {
 
 // FindKey returns the personal key with an id and the device that made it, or nil. It prefers an open one.
 func (r *Roster) FindKey(id string) (key *PersonalKey, maker Device) {
-	for d := range r.Devices.All() {
-		if !bytes.Contains(d.Keys, []byte(id)) {
-			continue
-		}
+	for d := range r.Devices.mentioning(id) {
 		for _, k := range d.PersonalKeys() {
 			if k.Id == id && key.GetCheck() == nil {
 				key, maker = k, d
@@ -169,17 +166,32 @@ func (c *change) replaceLost(m *rosterpb.Redeem, key *PersonalKey, lost Device) 
 	if err := c.mayReplace(m, key, lost); err != nil {
 		return "", err
 	}
+	successor := Device{ID: c.Actor, Member: member.ID, Storage: lost.Storage, AddedBy: member.ID, Consent: m.Consent}
+	if err := cmp.Or(c.spend(key, lost), c.handOn(lost.ID), c.supplant(lost, successor), c.dropAlias(), c.admitDevice(successor)); err != nil {
+		return "", err
+	}
+	return redemption(member.ID, "", member.Caps.Confined()), c.setNoCopy(c.JoinsWithoutCopy || member.Caps.Confined())
+}
+
+// spend ends all of a device's keys, or two would turn one device into two.
+func (c *change) spend(key *PersonalKey, lost Device) error {
 	keys := lost.PersonalKeys()
-	for _, k := range keys { // all end, or two keys would turn one device into two
+	for _, k := range keys {
 		if k.Check = nil; k.Id == key.Id {
 			k.UsedBy = c.Actor[:]
 		}
 	}
-	successor := Device{ID: c.Actor, Member: member.ID, Storage: lost.Storage, AddedBy: member.ID, Consent: m.Consent}
-	if err := cmp.Or(c.setKeys(lost.ID, keys), c.handOn(lost.ID), c.supplant(lost, successor), c.dropAlias(), c.admitDevice(successor)); err != nil {
-		return "", err
+	return c.setKeys(lost.ID, keys)
+}
+
+// removeLost is replaceLost for a device that an admin has let in meanwhile, for the same member. It leaves a voter, and the key unused.
+func (c *change) removeLost(m *rosterpb.Redeem) error {
+	key, lost := c.FindKey(invite.PersonalID(c.Strand, invite.IDOf(m.Key)))
+	self := c.Devices.Get(c.Actor)
+	if !lost.Opens(c.Strand, m.Key) || lost.Member != self.Member || lost.ID == self.ID || lost.Storage || c.Seated(lost.ID) {
+		return nil
 	}
-	return redemption(member.ID, "", member.Caps.Confined()), c.setNoCopy(c.JoinsWithoutCopy || member.Caps.Confined())
+	return cmp.Or(c.spend(key, lost), c.handOn(lost.ID), c.supplant(lost, self))
 }
 
 func (c *change) mayReplace(m *rosterpb.Redeem, key *PersonalKey, lost Device) error {
@@ -234,7 +246,7 @@ func (c *change) supplant(lost, successor Device) error {
 	return cmp.Or(c.takeStorage(t.has), c.cancelInvitations(t), c.setLeaving(append(slices.Clone(c.Leaving()), t.id())))
 }
 
-// KeepingKeys has a [Remove] of a device leave its personal keys open. Pass the result to [KeysLeft].
+// KeepingKeys has a [Remove] of a device leave its personal keys open. Pass the result to [LeftBy].
 // Any other removal ends them, as one by a program that can't offer to revoke them must.
 func KeepingKeys(op []byte) []byte {
 	return slices.Concat(op, encode(&rosterpb.Op{KeepsKeys: true})) // encoded messages merge
@@ -247,18 +259,30 @@ type KeyLeft struct {
 	Made   time.Time `json:"made"`
 }
 
-// KeysLeft decodes the result of a [Remove].
-func KeysLeft(result []byte) (keys []KeyLeft) {
-	_ = json.Unmarshal(result, &keys) // most removals have no result
-	return keys
+// Left is what a removed device has left behind it.
+type Left struct {
+	// RecoveryKeys can still bring its member back.
+	RecoveryKeys []KeyLeft `json:"recovery_keys,omitempty"`
+	// ReplacedBy is the device that one of its keys had already put in its place, and that stays.
+	ReplacedBy string `json:"replaced_by,omitempty"`
 }
 
-func keysLeftBy(d Device) (result []byte, err error) {
-	var left []KeyLeft
-	for _, k := range d.OpenKeys() {
-		left = append(left, KeyLeft{k.Id, d.ID.String(), time.Unix(k.Made, 0).UTC()})
+// LeftBy decodes the result of a [Remove].
+func LeftBy(result []byte) (left Left) {
+	_ = json.Unmarshal(result, &left) // most removals have no result
+	return left
+}
+
+func encodeLeft(d Device) (result []byte, err error) {
+	var left Left
+	for _, k := range d.PersonalKeys() {
+		if next, used := ids.DeviceFrom(k.UsedBy); used && d.Removed {
+			left.ReplacedBy = next.String()
+		} else if k.Check != nil {
+			left.RecoveryKeys = append(left.RecoveryKeys, KeyLeft{k.Id, d.ID.String(), time.Unix(k.Made, 0).UTC()})
+		}
 	}
-	if left == nil {
+	if left.RecoveryKeys == nil && left.ReplacedBy == "" {
 		return nil, nil
 	}
 	return json.Marshal(left)

@@ -45,6 +45,9 @@ func TestAPersonalKeyReplacesItsDeviceInOneCommitAndOnce(t *testing.T) {
 	// Whoever comes too late to revoke it is told.
 	w.is(w.do("root", Revoke(id)), failure.InviteUsed)
 	w.is(w.do("root", removal("ben")), failure.InviteUsed)
+	if result, err := w.apply("root", KeepingKeys(removal("ben"))); err != nil || LeftBy(result).ReplacedBy != device("new").String() {
+		t.Errorf("removing the lost device gave %s, %v", result, err)
+	}
 	w.ok(w.do("root", KeepingKeys(removal("new"))))
 	w.is(w.redeem("new", paper), failure.Removed)
 }
@@ -92,10 +95,24 @@ func TestAPersonalKeyOutlastsItsDeviceAndOthersCannotTouchIt(t *testing.T) {
 		t.Errorf("another member's outline has the key: %s", outline)
 	}
 	result, err := w.apply("root", KeepingKeys(removal("ben")))
-	if w.ok(err); len(KeysLeft(result)) != 1 || KeysLeft(result)[0].ID != id {
+	if w.ok(err); len(LeftBy(result).RecoveryKeys) != 1 || LeftBy(result).RecoveryKeys[0].ID != id {
 		t.Errorf("the remover was told %s", result)
 	}
 	w.ok(w.redeem("new", paper))
+}
+
+func TestAMembersDeviceUsesOnlyItsOwnMembersKeyAndNotItsOwn(t *testing.T) {
+	w := newWorld(t)
+	w.join("ben", "write")
+	w.join("eve", "write")
+	paper, _ := w.enrol("ben", true)
+	w.ok(w.redeem("new", w.link("root", Offer{Kind: NewDevice, For: "ben"})))
+	w.ok(w.redeem("eve", paper))
+	w.ok(w.redeem("ben", paper))
+	w.holds("ben", "write")
+	w.ok(w.redeem("new", paper))
+	w.is(w.do("ben", SetAlias("x")), failure.Removed)
+	w.is(w.redeem("third", paper), failure.InviteUsed)
 }
 
 // After a recovery has lost a key's record, another member who has seen it can enrol it.
