@@ -29,9 +29,10 @@ func TestAPersonalKeyReplacesItsDeviceInOneCommitAndOnce(t *testing.T) {
 	second, _ := w.enrol("ben", false)
 	w.ok(w.do("root", Grant("ben", caps.MustParse("insert:pay"))))
 	known := w.roster().DiscoveryKeys[0]
-	for range 2 {
-		w.ok(w.redeem("new", paper))
+	if w.ok(w.redeem("new", paper)); w.onlyAdded {
+		t.Error("later commits may share the log entry that the lost device is sent")
 	}
+	w.ok(w.redeem("new", paper))
 	w.holds("new", "read,insert:pay")
 	w.is(w.do("ben", SetAlias("x")), failure.Removed)
 	if r := w.roster(); r.Devices.Get(device("new")).Member != r.Devices.Get(device("ben")).Member || len(r.DiscoveryKeysOf(device("new"))) != 1 || r.DiscoveryKeys[0] == known {

@@ -28,8 +28,10 @@ import (
 // world is one strand's leader, with devices known by name. It starts with the admin "root".
 type world struct {
 	testing.TB
-	writer *engine.Writer
-	now    time.Time
+	// onlyAdded is of the last Op.
+	onlyAdded bool
+	writer    *engine.Writer
+	now       time.Time
 	// ahead is how far now is past the real time.
 	ahead    time.Duration
 	position uint64
@@ -93,6 +95,7 @@ func (w *world) apply(actor string, op []byte) (result []byte, err error) {
 		o, err = before.Apply(s, c, op)
 		return err
 	})
+	w.onlyAdded = o.OnlyAdds
 	if proto.Equal(before.Closure, kept.Closure) { // merely reading a message changes its hidden fields
 		kept.Closure = before.Closure
 	}
