@@ -45,7 +45,9 @@ func TestAConflictThatMixedReleasesWouldRepeatAsksForAnUpgrade(t *testing.T) {
 		{earlier, latest, byOthersRowID, strandline.ErrUpgradeRequired},
 		{latest, earlier, afterLostCounter, strandline.ErrUpgradeRequired},
 		{earlier, latest, afterLostCounter, strandline.ErrUpgradeRequired},
-		{latest, earlier, []string{"SELECT rootpage FROM sqlite_schema"}, strandline.ErrConflict},
+		{latest, earlier, []string{"SELECT rootpage FROM sqlite_schema"}, strandline.ErrUpgradeRequired},
+		{latest, level.Strict, byRowID, strandline.ErrUpgradeRequired},
+		{level.Strict, latest, byRowID, strandline.ErrUpgradeRequired},
 		{latest, latest, byRowID, strandline.ErrConflict},
 	} {
 		testkit.Uninterrupted(t, func(e *testkit.Errands) {

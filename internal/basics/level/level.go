@@ -36,25 +36,28 @@ const (
 // Latest is the level of a released build of this program.
 const Latest = Ledger
 
-// changes says what each level changes that a peer must know of. Migrations are in package sequencer.
-// A change of SQLite changes what a recorded transaction saw, so it counts as a change of the requests too.
-var changes = map[Level]struct{ requests, sqlite bool }{
-	TrialRequests: {requests: true},
-	TrialSQLite:   {sqlite: true},
+// A Change is something that a level changes, and that a peer must know of. Migrations are in package sequencer.
+type Change uint8
+
+const (
+	// Programs are the SQL outside the core, such as recorded transactions, their remote steps, and restores.
+	Programs Change = 1 << iota
+	// Operations are the changes of a roster, which are also how a pool reports and repairs itself.
+	Operations
+	// SQLite is the format of the pages. No program below that level may read them.
+	SQLite
+)
+
+// changes has those of each level. One that changes SQLite also changes what a recorded transaction saw.
+var changes = map[Level]Change{
+	Ledger:        Programs,
+	TrialRequests: Programs | Operations,
+	TrialSQLite:   Programs | SQLite,
 }
 
-// Requests returns the last level up to l that changed the requests outside the core, or None.
-// Two programs understand each other's requests if this is the same for both.
-func (l Level) Requests() Level {
-	for l > None && !changes[l].requests && !changes[l].sqlite {
-		l--
-	}
-	return l
-}
-
-// SQLite returns the last level up to l that changed SQLite, or None. No program below it may read the pages that l writes.
-func (l Level) SQLite() Level {
-	for l > None && !changes[l].sqlite {
+// Form returns the last level up to l that made a change, or None. Two programs agree on the thing if this is the same for both.
+func (l Level) Form(of Change) Level {
+	for l > None && changes[l]&of == 0 {
 		l--
 	}
 	return l

@@ -420,9 +420,6 @@ func (h *head) runProgram(j *job, env programs.Env) (*wire.Verdict, error) {
 // tenure would let any member that sorts much disturb all the others. A disk that fails does end it, so that another
 // voter leads, unless there is none: the programs that need other pages can then still run.
 func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) {
-	if o.DiffersByRelease && h.LacksLeaps != nil && h.LacksLeaps(j.from) { // both came with one level
-		return &wire.Verdict{Failure: wire.FailureOf(programs.ErrMixedReleases(failure.From(o.Err).Statement))}, nil
-	}
 	switch {
 	case failure.IsShortage(o.Err):
 		h.refuse(o.Err, j)

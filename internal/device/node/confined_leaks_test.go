@@ -39,7 +39,8 @@ func (f forger) send(e *wire.Envelope) []byte {
 }
 
 func (f forger) submit(tx *wire.Transaction) []byte {
-	m := &wire.Submit{Incarnation: 7, JoinedAt: f.joinedAt, Form: uint32(level.Latest.Requests()), Transactions: []*wire.Transaction{tx}}
+	m := &wire.Submit{Incarnation: 7, JoinedAt: f.joinedAt, Transactions: []*wire.Transaction{tx}}
+	m.Form = uint32(level.Latest.Form(m.Kind()))
 	return f.send(&wire.Envelope{Body: &wire.Envelope_Submit{Submit: m}})
 }
 
@@ -77,7 +78,7 @@ func TestAConfinedMemberCannotSetTheClockOfAView(t *testing.T) {
 		eve := c.forgeFor(c.join("select:open"))
 		for i, off := range []time.Duration{0, 2 * time.Hour, -2 * time.Hour} {
 			step := &wire.Step{Session: uint64(i + 1), Open: true, ReadOnly: true, Program: c.unrun(time.Now().Add(off), "SELECT body FROM open").Request(true)}
-			call := &wire.Call{Id: uint64(i + 1), Form: uint32(level.Latest.Requests()), Request: &wire.Call_Step{Step: step}}
+			call := &wire.Call{Id: uint64(i + 1), Form: uint32(level.Latest.Form(level.Programs)), Request: &wire.Call_Step{Step: step}}
 			if told := eve.send(&wire.Envelope{Body: &wire.Envelope_Call{Call: call}}); !bytes.Contains(told, []byte("shown")) || bytes.Contains(told, []byte("planted")) {
 				c.Errorf("with a clock that is off by %v, it was told %q", off, told)
 			}

@@ -192,6 +192,39 @@ func TestOutsideTheCoreANewDeviceIsRefusedByOldStorage(t *testing.T) {
 	})
 }
 
+// A pool's reports and repairs are operations, so they must go on while its hosts are upgraded.
+func TestBetweenLevels3And4OnlySQLOutsideTheCoreIsRefused(t *testing.T) {
+	for _, way := range []struct {
+		voter, phone level.Level
+		advice       string
+	}{{level.Ledger, level.Strict, "upgrade this device"}, {level.Strict, level.Ledger, "needs storage devices of level 4"}} {
+		t.Run(way.advice, func(t *testing.T) {
+			run(t, 1, 0, func(c *cluster) {
+				c.devices[0].stop()
+				c.devices = nil
+				voter, phone := c.newDevice(), c.newDevice()
+				voter.install(way.voter)
+				phone.install(way.phone)
+				_, err := voter.node.Create(c.Context(), "s", node.CreateOptions{})
+				c.must(err)
+				voter.mustExec("CREATE TABLE t(n)", "INSERT INTO t VALUES(0)")
+				_, err = phone.node.Join(c.Context(), voter.invite("admin"), phone.name)
+				c.must(err)
+				phone.mustExec(increment)
+				phone.awaitFresh(1)
+
+				c.wantUpgrade("a transaction", phone.incrementInteractively(txn.Fresh), way.advice)
+				c.wantUpgrade("a remote transaction", phone.incrementInteractively(txn.Remote), way.advice)
+				c.must(phone.op(roster.SetKeyLifetime(time.Hour)))
+				if w := phone.settled(phone.queue(increment)); w.State != outbox.Committed {
+					c.Fatalf("a queued write ended as %+v", w)
+				}
+				phone.wantCount(strand.Fresh, 2)
+			})
+		})
+	}
+}
+
 func TestNoNewSeatGoesBelowTheStrandsLevel(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
 		founder := c.devices[0]

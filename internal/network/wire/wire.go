@@ -16,6 +16,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/network/link"
 )
 
@@ -111,3 +112,11 @@ func (f *Failure) Err() error {
 
 // Is reports whether f has the given code.
 func (f *Failure) Is(code failure.Code) bool { return f.GetCode() == string(code) }
+
+// Kind says which of its sender's forms a submission bears.
+func (m *Submit) Kind() level.Change {
+	if slices.ContainsFunc(m.GetTransactions(), func(tx *Transaction) bool { return tx.GetOp() != nil }) {
+		return level.Operations
+	}
+	return level.Programs
+}

@@ -53,7 +53,7 @@ func (v *voter) yieldToNewer() {
 // checkLevel is the leader's check that it and the sender mean the same by some transactions. They are refused
 // together, since each may depend on the one before. A refusal is no verdict, so a queued write stays queued.
 func (s *Seat) checkLevel(from ids.Device, m *wire.Submit) error {
-	misunderstood := s.Device.Understands(m.GetForm())
+	misunderstood := s.Device.Understands(m.Kind(), m.GetForm())
 	for _, tx := range m.GetTransactions() {
 		switch {
 		case tx.GetCancel():

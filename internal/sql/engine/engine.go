@@ -76,8 +76,6 @@ type Outcome struct {
 	OutOfMemory bool
 	// OutOfResults reports that Err is too_large because of the size of the results.
 	OutOfResults bool
-	// DiffersByRelease reports that Err is a conflict at a statement which an earlier release answers otherwise.
-	DiffersByRelease bool
 	// Wrote reports that the program committed, rather than failing or only being validated.
 	Wrote bool
 	// UsedClock reports that a [Pool.Trial] asked for the time.

@@ -99,11 +99,6 @@ func catalogsIn(sql string) (plain string, catalogs []string, lists bool) {
 	return plain + sql[copied:], catalogs, lists
 }
 
-// isNewlyHidden reports whether releases before [level.Strict] would show the system's tables to a query from which this one hides them.
-func (p *prepared) isNewlyHidden() bool {
-	return p.text != p.sql && p.Class == sqltext.ClassQuery && p.Pragma == "" && mentions(p.sql, hiddenRowIDs...) && strings.HasPrefix(p.text, "WITH ")
-}
-
 // readsSchemaAlone reports whether a query has one FROM, with nothing in it but the schema table.
 func readsSchemaAlone(sql string) bool {
 	l := sqltext.Lexer{Text: sql}

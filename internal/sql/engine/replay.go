@@ -60,7 +60,7 @@ func (c *conn) runProgram(ctx context.Context, env programs.Env, program []byte,
 	}
 	if err != nil {
 		return Outcome{Err: failure.AtStatement(err, c.world.statement), OutOfTime: c.timedOut, OutOfPages: c.file.outOfPages, OutOfResults: c.out.check() != nil,
-			OutOfDirtyPages: c.file.outOfWritten, OutOfMemory: errors.Is(c.file.err, ration.ErrBusy), DiffersByRelease: c.releaseShowed}
+			OutOfDirtyPages: c.file.outOfWritten, OutOfMemory: errors.Is(c.file.err, ration.ErrBusy)}
 	}
 	if r.Mode == programs.ModeOneShot || len(c.out.buf) > 1 {
 		o.Results = bytes.Clone(c.out.buf)
@@ -180,7 +180,7 @@ func (c *conn) replay(r *programs.Reader, s programs.Step) (programs.Effect, err
 		if p.inexact {
 			advice += " Round the results of exp, ln, pow and trigonometry, whose last bit depends on the processor."
 		}
-		c.graftShowed, c.releaseShowed = c.grafted && p.showsLayout(), c.differsByRelease(p)
+		c.graftShowed = c.grafted && p.showsLayout()
 		return e, c.conflict(s, "now returns different rows", advice)
 	}
 	for t, ok := r.NextTaking(c.world.statement); ok; t, ok = r.NextTaking(c.world.statement) {
@@ -189,12 +189,6 @@ func (c *conn) replay(r *programs.Reader, s programs.Step) (programs.Effect, err
 		}
 	}
 	return e, nil
-}
-
-// differsByRelease reports whether a release before [level.Strict] may answer a statement otherwise on the same state.
-// It has no table for lost counters, so the tables that a transaction makes after that lie elsewhere.
-func (c *conn) differsByRelease(p *prepared) bool {
-	return p.isNewlyHidden() || c.madeCounters && p.showsLayout()
 }
 
 // listsBytecode reports whether p is an EXPLAIN, but of no query plan. That shows addresses and counters of its connection.

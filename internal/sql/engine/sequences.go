@@ -112,7 +112,6 @@ func (c *conn) createCounters() error {
 	if c.hasTable(lostCounters) {
 		return nil
 	}
-	c.madeCounters = true
 	if err := c.exec(createCounters); err != nil {
 		return err
 	}

@@ -46,8 +46,6 @@ type transaction struct {
 	reloaded         bool // see reloadSchema
 	grafted          bool // an index has taken a draft's pages
 	graftShowed      bool // that may be why it conflicts: see showsLayout
-	madeCounters     bool // see differsByRelease
-	releaseShowed    bool // that may be why it conflicts
 	deferring        bool // defer_foreign_keys has been set since the script's last transaction ended
 	foreignKeysOff   bool
 	keysStayOff      bool // once they are off, as in a SQLite transaction; a script without BEGIN can switch them on again

@@ -150,9 +150,7 @@ func (t *Tx) Run(ctx context.Context, s programs.Statement) (*programs.Result, e
 	if err != nil {
 		return nil, t.failed(s.SQL, p, err)
 	}
-	if t.remember(p); t.Writable() && c.differsByRelease(p) {
-		t.NoteDiffersByRelease(c.world.statement)
-	}
+	t.remember(p)
 	if t.Writable() || p.Kind != sqltext.Other || p.Pragma != "" { // a reader would have to run no others again
 		t.AddStep(s.SQL, t.args, programs.AppendDigest(c.scratch[:0], c.out.buf), false)
 	}

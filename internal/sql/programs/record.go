@@ -19,7 +19,6 @@ type Record struct {
 	takings    []Taking
 	asked      []int // see AskEffects
 	unshown    []int // see Unshown
-	byRelease  []int // see NoteDiffersByRelease
 	statements int
 	reach      Reach
 	guards     uint64 // a bit for each of the first statements that answered yes or no

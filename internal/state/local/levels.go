@@ -17,9 +17,9 @@ func (s *Strand) Outgrown() error {
 }
 
 // Understands fails with upgrade_required unless a request outside the frozen core has this program's form.
-// form is the sender's [level.Level.Requests].
-func (d *Device) Understands(form uint32) error {
-	switch own := uint32(d.Level.Requests()); {
+// form is the sender's [level.Level.Form].
+func (d *Device) Understands(kind level.Change, form uint32) error {
+	switch own := uint32(d.Level.Form(kind)); {
 	case form < own:
 		return failure.New(failure.UpgradeRequired, "this request needs a program of level %d or higher: upgrade this device. "+
 			"One-shot and queued writes work meanwhile", own)

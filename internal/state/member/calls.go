@@ -62,7 +62,7 @@ func (d *Device) Answered(from ids.Device, reply *wire.Reply) {
 
 // Call sends a request once, and waits for the reply until ctx ends. Only one that [RunsSQL] is promised anything.
 func (d *Device) Call(ctx context.Context, to ids.Device, lane link.Lane, strand ids.Strand, call *wire.Call, promised Promise) (*wire.Reply, error) {
-	call.Form = uint32(d.Level.Requests())
+	call.Form = uint32(d.Level.Form(level.Programs))
 	if to == d.Self && d.CallSelf != nil {
 		return d.CallSelf(ctx, strand, call, promised)
 	}

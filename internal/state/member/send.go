@@ -57,7 +57,7 @@ func (s *Strand) Transmit(to ids.Device, e *wire.Envelope, m link.Message) {
 	}
 	if submit := cmp.Or(e.GetSubmit(), e.GetUpload().GetSubmit()); submit != nil {
 		s.NoteNeed()
-		submit.Form = uint32(s.Device.Level.Requests())
+		submit.Form = uint32(s.Device.Level.Form(submit.Kind()))
 	}
 	if to == s.Device.Self {
 		s.hooks.Receive(to, e)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/commit/waits"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -142,7 +143,7 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 		return r.queries.Outline(ctx, from, call, promise)
 	}
 	if step := call.GetStep(); step != nil {
-		if err := r.Device.Understands(call.GetForm()); err != nil {
+		if err := r.Device.Understands(level.Programs, call.GetForm()); err != nil {
 			return nil, err
 		}
 		return r.queries.Step(ctx, from, step, promise)

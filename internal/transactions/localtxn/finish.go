@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
-	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/commit/contention"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/caps"
-	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 	"github.com/strandline/strandline/internal/transactions/txn"
 )
@@ -43,9 +41,6 @@ func (t *transaction) Finish(ctx context.Context, commit bool) (txn.Receipt, err
 		err = t.LearnEffects(receipt.Results)
 	case commit && receipt.Position != t.reading.Env.Position: // a rollback names no position
 		err = m.AwaitShown(ctx, began, receipt)
-	}
-	if errors.Is(err, failure.Conflict) && t.local.DiffersByRelease(failure.From(err).Statement) && m.replica.State().Roster.Level < level.Strict {
-		err = programs.ErrMixedReleases(failure.From(err).Statement)
 	}
 	conflict := errors.Is(err, failure.Conflict)
 	// A guard that flips is not contention. Its retry usually stands, and a chain would only make it wait.

@@ -41,7 +41,7 @@ func Genesis(s programs.System, f Founding) error {
 		Roster:  &Roster{Name: f.Name, DefaultCaps: cmp.Or(f.DefaultCaps, caps.Of(caps.Write)), Pool: f.Pool, defaultStorage: f.Device},
 		db:      s,
 	}
-	c.Level, c.ReadLevel, c.Migrations.Key = f.Level, f.Level.SQLite(), f.MigrationKey
+	c.Level, c.ReadLevel, c.Migrations.Key = f.Level, f.Level.Form(level.SQLite), f.MigrationKey
 	if f.DefaultCaps.IsMarked() {
 		c.beginConfining()
 	}

@@ -10,7 +10,7 @@ import (
 // Raise records the strand's next level. Only its leader does that, and no Op can.
 func (r *Roster) Raise(s programs.System, to level.Level) (Outcome, error) {
 	next := r.clone()
-	next.Level, next.ReadLevel = to, max(r.ReadLevel, to.SQLite())
+	next.Level, next.ReadLevel = to, max(r.ReadLevel, to.Form(level.SQLite))
 	return Outcome{Roster: next}, next.saveSettings(s)
 }
 
