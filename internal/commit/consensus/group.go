@@ -290,9 +290,8 @@ type Status struct {
 	Awake   bool
 	// Hung says that the disk is long overdue with a write of the log, so that no commit can count on this member.
 	Hung bool
-	// Commit is the commit index, and Seats the configuration that the member has applied.
-	Commit uint64
-	Seats  []*wire.Seat
+	// Seats is the configuration that the member has applied.
+	Seats []*wire.Seat
 	// ReadIndex, on a leader, covers every commit that anybody can know of. It may not have committed yet, or ever.
 	ReadIndex uint64
 }
@@ -302,7 +301,7 @@ func (g *Group) Status() Status {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return Status{
-		Term: g.term, Leader: g.device(g.leader), Leading: g.leading, Awake: g.awake(), Commit: g.commit, Seats: g.Config.GetSeats(),
+		Term: g.term, Leader: g.device(g.leader), Leading: g.leading, Awake: g.awake(), Seats: g.Config.GetSeats(),
 		ReadIndex: g.readIndex(),
 		Hung:      g.appendLate(timing.Search), // a disk that is only slow should delay commits, and not refuse them
 	}

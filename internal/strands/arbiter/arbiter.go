@@ -23,7 +23,6 @@ import (
 // Voters is a device's contact with the voters that it believes in. Package courier provides it.
 type Voters interface {
 	Voters() *wire.Council
-	Leader() ids.Device
 	Adopt(next *wire.Council) bool
 	Introduce(d ids.Device)
 	Forget()

@@ -18,7 +18,6 @@ import (
 	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/strands/contact"
-	"github.com/strandline/strandline/internal/strands/discovery"
 	"github.com/strandline/strandline/internal/strands/recovery"
 	"github.com/strandline/strandline/internal/transactions/localtxn"
 	"github.com/strandline/strandline/internal/transactions/txn"
@@ -36,7 +35,6 @@ type Router struct {
 	queries   *localtxn.Server
 	contact   *contact.Contact
 	arbiter   *arbiter.Arbiter
-	presence  *discovery.Presence
 	herald    *herald
 	histories *histories
 	waits     *waits.Recorder

@@ -167,7 +167,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device, dormant Dormant) (_ *stewa
 	s.admission = &Admission{Strand: l, submitter: s.submitter, contact: s.contact, circle: s.circle, device: d}
 	s.router = &Router{
 		Strand: l, seat: s.seat, feed: s.feed, source: s.source, reader: s.reader, remote: s.remote, queries: s.queries,
-		contact: s.contact, arbiter: s.histories.arbiter, presence: s.circle.presence, herald: s.circle.herald, histories: s.histories, waits: d.Waits,
+		contact: s.contact, arbiter: s.histories.arbiter, herald: s.circle.herald, histories: s.histories, waits: d.Waits,
 	}
 	s.copyReport.lock = task.NewLongLock()
 	s.offer.key, s.offer.lock = &d.KeyForAll, task.NewLongLock()
