@@ -10,6 +10,16 @@
 //	...
 //	_, err = market.Exec(ctx, "INSERT INTO pay VALUES (uuid7(), ?, ?)", payee, 5)
 //
+// # What an application needs
+//
+// Most need only these methods of a [Strand]. The rest are for whoever runs it: its members, storage, history and recovery.
+//
+//   - To write: [Strand.Exec], [Strand.Batch], [Strand.Update] and [Strand.Begin].
+//   - To write while offline: [Strand.Queue], [Strand.Await], [Strand.WatchOutbox] and [Strand.Dismiss].
+//   - To read: [Strand.Query], [Strand.View] and [Strand.Watch].
+//   - To do either through database/sql: [Strand.DB].
+//   - To set up: [Strand.Migrate], [Strand.Invite] and [Strand.WaitReady].
+//
 // # Choosing how to write
 //
 // [Strand.Exec] and [Strand.Batch] run on the leader, take one round trip and can't conflict. Prefer them, and
