@@ -720,3 +720,10 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | The reads by which `payday`, `tallyfield` and `sizes` wait for a replica now ask for `strand_position()`, since an unchanged answer no longer waits | Not yet read |
 | The folder's format is now 4. `TestFlippedVersionIsDamageNotALaterFormat` flips that digit, where it flipped 3, and the store's test of a later format writes 5, where it wrote 4. Both demand the same | Not yet read |
 | `TestAQueuedWriteWaitsForAnAbsentVoterThatCanLeadIt` has a second case, in which the voter is away for 20 s. The first, of 3 s, is as it was | Not yet read |
+
+### Level 4's form
+
+| Change | Verdict |
+|---|---|
+| In `TestAConflictThatMixedReleasesWouldRepeatAsksForAnUpgrade`, a conflict between levels at a statement that both answer alike must now be `upgrade_required`, where it was `conflict`. Two cases between levels 3 and 4 are new | Not yet read |
+| The forger in confined_leaks_test.go gives each request the form of its kind, so that none is refused for its form before the check under test | Not yet read |

@@ -100,6 +100,25 @@ Every process was stopped, or killed, and upgraded. In all six runs each key gav
 - An old voter that lost its disk got no new seat until it was upgraded. That [also stopped one that had only rebooted](bugs/old-voter-of-five-loses-its-vote-at-a-reboot.md), and has been changed.
 - Voters of three levels can have a majority and no leader. So can two, if upgraded voters are removed after the strand has risen. The error then names the levels.
 
+## Level 4's form
+
+Level 4 answers more queries of the catalog otherwise, so a recorded transaction with one would conflict at every try between it and level 3.
+Level 3 had met that by [noting each statement that might differ](bugs/mixed-releases-always-conflict.md), in four packages, and that list had already [missed one](bugs/table-list-join-always-conflicts.md).
+
+| Option | For | Against |
+|---|---|---|
+| Extend the list | Other interactive transactions go on between levels | Each release adds to it, and a miss is a conflict for ever |
+| One form for all requests outside the core, as first designed | One line | A pool's reports, dismissals and joins are operations on a roster. They would be refused between upgraded hosts and the rest, so no pool could repair itself during an upgrade. Tried: a join across the levels failed at once |
+| **One form for programs, and one for operations** | The list goes. Pools, joins and removals go on | Two forms to keep right |
+
+**The price is real, and the saving is small:** about 35 lines. Between level 4 and an earlier one, interactive transactions, libSQL scripts, keyed requests of several writes, migrations and restores get `upgrade_required`.
+`strandlab upgrade --gap 500ms --rate 400`, once from each of a54737ec, b063cec2 and 81810f18, had no violation. From a54737ec it made 4,776 commits and met 366 such refusals, those of its trial level included.
+
+Level 3's other exceptions stay, since no form reaches them. They guard leaps beside an older voter, an older device's walk through the history, and queued writes, which are in the core.
+
+**Running every self-contained libSQL pipeline as one request was dropped, by reading.** A chain of `BEGIN`, statements and `COMMIT` goes as a plain one-shot, which is in the core. As a request it would be refused between levels, so a libSQL client could not pay during an upgrade.
+Its program would also differ from the one that an earlier release stored under its key, so a repeat would be `invalid`. And a remote run continues an open transaction, so it isn't self-contained.
+
 ## Tests that were changed or deleted
 
 | Test | What and why |

@@ -11,3 +11,5 @@ A model found this, in the part `upgrade`.
 **Cost.** Such a transaction still can't commit until both are upgraded. A true conflict at such a statement is not retried meanwhile. A device of this release whose transaction runs on one voter of this release, while an earlier one leads, still gets `conflict`, until the lead moves as the levels demand.
 
 **Test.** `TestAConflictThatMixedReleasesWouldRepeatAsksForAnUpgrade`.
+
+**Replaced** by [level 4's form](../levels.md#level-4s-form), which does refuse them all.
