@@ -727,3 +727,13 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 |---|---|
 | In `TestAConflictThatMixedReleasesWouldRepeatAsksForAnUpgrade`, a conflict between levels at a statement that both answer alike must now be `upgrade_required`, where it was `conflict`. Two cases between levels 3 and 4 are new | Not yet read |
 | The forger in confined_leaks_test.go gives each request the form of its kind, so that none is refused for its form before the check under test | Not yet read |
+
+### Old devices and forgettings
+
+| Test | Why | Verdict |
+|---|---|---|
+| `TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesAForgetting` and `TestAViewsComputedColumnComparesAsItDoesWithRead` demand the right answer | They were expected to fail, and their faults are gone. What is left of the first is `TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesWhatAnEarlierLevelDropped` | Not yet read |
+| `TestAnOldPhonesFirstWriteIsPlacedByWhatCannotBeItsOwnCommit` and `TestAnOldPhoneThatOnlyQueuesIsNotRefusedForEver` mark their horizon as inherited | An old device's position now counts against no other. Their numbers are the same | Not yet read |
+| `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue` has 120 more seeds, of old backlogs at the rise | The model no longer reached the plants `own-commit-places-a-backlog` and `lost-commit-places-a-backlog`, which matter only there now. It finds them 14 and 7 times. The earlier seeds are unchanged | Not yet read |
+| `TestAWindowAnswersAsSQLiteDoes` has a computed column in its view | So the same seed draws other statements | Not yet read |
+| `TestOnlyASavedSwapCounts` plays an earlier relay with the request 255, and not 3 | 3 is now a gated put | Not yet read |

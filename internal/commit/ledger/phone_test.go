@@ -202,7 +202,7 @@ func oldPhone(t *testing.T) (w *world, p *phone, pays func(key string) *wire.Ver
 	t.Helper()
 	pool := engine.NewPool(t.TempDir())
 	t.Cleanup(func() { pool.Close() })
-	w = newWorld(t, pool, 0, map[string]int{})
+	w = newWorld(t, pool, 0, map[string]int{}, false)
 	w.life, p = time.Hour, w.phones[0]
 	w.administer(&wire.Transaction{Op: roster.SetKeyLifetime(w.life)})
 	p.level, p.clock, p.entries = level.Strict, pausedMachine, nil
