@@ -52,3 +52,42 @@ It is now one value that never changes, with a named phase, and the program chec
 - The nine `Dormant` types hold what only their packages can read, and each spares an election, a read of the disk or a new row. Only the roster's went, since it is [packed anyway](host-memory.md).
 - Never folding would delete them all. But an open strand is about 330 objects, with no part above a tenth of those, so `idle` would miss its target again.
 - An application's handle still holds no reference, and goes by its last use.
+
+## A census of one strand
+
+A host of Payday has 1.1 GB alive, against a target of 0.7, and we took its strands to be mostly closed. **That was a wrong guess.** Each is paid about every 22 s and lingers for five minutes, so by arithmetic nearly all are open.
+In a profile of a full-size slice, opening took 1.7% of the host's time, and folding 0.7%.
+
+These are three nodes on the simulated network, with 61 strands of 23 devices, and a heap profile of every allocation. Pages, SQLite and the mesh are left out. A payer's share is not wholly, so the bytes are a little high.
+
+| One strand on one host | Before | After 168990e8 |
+|---|---|---|
+| Closed: kB; objects | 15.2; 77 | 15.8; 78 |
+| Open, before any payment: kB; objects | 36.1; 304 | 35.5; 289 |
+| Opening it: kB allocated; allocations | 32.6; 352 | 28.0; 325 |
+| Opening it: µs of processor, the medians of three alternate runs | 113, 143, 148 | 113, 123, 130 |
+
+A closed strand now keeps its list of devices, of 0.8 kB. A real mesh had its own copy of that, and now shares this one. So, by reading, on a real host a closed strand is as large as before, and an open one 1.3 kB smaller.
+The other changes were a joiner that is made when it is needed, a worker that guards its own runs, and no list of whole devices to find the seats. They were not measured apart. **Together they are about 1% of Payday's heap.**
+
+Of a closed strand, the roster is 5.3 kB, the index of its log 2.3, the membership 1.9 and the page file's record 1.2. The nine `Dormant` types together are under 1.
+What opening adds has no large part: the courier is 2.8 kB, Raft 2.7, the outbox 2.1, the chain of voters about 2, and locks and tasks 1 each.
+
+| Considered | Why it was not built |
+|---|---|
+| Counted references, again | The conditions and their methods are about 100 lines, and not 700. One of them finds any waiter on the replica, whoever wrote it. With references, each such wait would need its own, and one that lacked it would hang |
+| One record in place of the nine types | It would move their fields, and make private ones public. It would save no memory |
+| Folding a strand while its pages linger | It would free about 200 MB. But most payments would then open and fold it on three hosts, which by arithmetic is 0.4 to 0.5 ms more, where the whole target is 1.8 |
+| Making the courier and the outbox only when a host uses them | About 5 kB of 36. The router, the steward and every answer from a voter touch them, and opening an outbox can fail. It is the next thing to try |
+
+## What could not be deleted
+
+The product was to fall from 153,000 lines to under 148,000, with its behaviour unchanged. **This search found about 40.**
+
+- `deadcode` found only helpers of tests, and a function of the browser's. A count of each name's uses found two fields and a method that nothing read, and a third field that remains.
+- No run of five lines is repeated word for word, but for five of under a dozen lines. A helper for the longest was as long as the copies.
+- The quarantine's screen also guards objects that wait for an admin, so mending them once can't replace it. The HTTP gate has [its measurement](api-admission.md#a-gate-before-package-http).
+- Import and export use the engine's functions, checks and quarantine by their private names, and restore and undo run inside its connection. Moving them would export those, and delete nothing.
+- [Level 3's exceptions](levels.md#level-4s-form) were 35 lines.
+
+So the cap can be met only by giving up features.
