@@ -736,4 +736,5 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | `TestAnOldPhonesFirstWriteIsPlacedByWhatCannotBeItsOwnCommit` and `TestAnOldPhoneThatOnlyQueuesIsNotRefusedForEver` mark their horizon as inherited | An old device's position now counts against no other. Their numbers are the same | Not yet read |
 | `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue` has 120 more seeds, of old backlogs at the rise | The model no longer reached the plants `own-commit-places-a-backlog` and `lost-commit-places-a-backlog`, which matter only there now. It finds them 14 and 7 times. The earlier seeds are unchanged | Not yet read |
 | `TestAWindowAnswersAsSQLiteDoes` has a computed column in its view | So the same seed draws other statements | Not yet read |
+| `TestARemovedLeaderCannotForgeTheVerdictOfAWriteThatWentAhead` has a second case, with a phone that stays awake | The rule for verdicts after a sleep covers the first too, and so hid the plant `unvouched-verdict`. In the first, the sleeping phone's messages are now lost from before the removal | Not yet read |
 | `TestOnlyASavedSwapCounts` plays an earlier relay with the request 255, and not 3 | 3 is now a gated put | Not yet read |

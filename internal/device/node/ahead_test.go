@@ -132,17 +132,27 @@ func TestOnlyAQueuedWriteWithAnExpiryIsTakenFromTheEarlyLane(t *testing.T) {
 }
 
 func TestARemovedLeaderCannotForgeTheVerdictOfAWriteThatWentAhead(t *testing.T) {
+	t.Run("after a sleep", func(t *testing.T) { forgeAhead(t, false) })
+	t.Run("while the last round is still trusted", func(t *testing.T) { forgeAhead(t, true) })
+}
+
+func forgeAhead(t *testing.T, isAwake bool) {
 	runAhead(t, 4, func(c *cluster, phone *device) {
 		removed, admin := c.leader(), c.devices[0]
 		if removed == admin {
 			admin = c.join("admin")
 		}
+		if isAwake {
+			phone.node.Resume()
+			phone.wantCount(strand.Fresh, 1)
+		}
+		caught := c.catchAhead(func(from, to ids.Device) bool { return from == phone.id || isAwake && to == phone.id })
 		admin.remove(removed)
 		removed.stop()
-		time.Sleep(time.Minute)
-
-		caught := c.catchAhead(func(from, _ ids.Device) bool { return from == phone.id })
-		phone.node.Resume()
+		if time.Sleep(5 * time.Second); !isAwake {
+			time.Sleep(55 * time.Second)
+			phone.node.Resume()
+		}
 		id := phone.queue(increment)
 		for range 100 { // through several of the outbox's tries
 			time.Sleep(100 * time.Millisecond)
