@@ -191,13 +191,20 @@ func (slot *Slot) Fill(s programs.System, e Entry, from time.Time, life time.Dur
 	var err error
 	if slot.Taken || t.isDue(&slot.page) || !slot.page.insert(slot.index, r) {
 		err = t.rewrite(slot.row, r)
-	} else if !s.TryOverwrite(table, slot.row.id, slot.row.data) {
-		err = s.Exec(updatePage, slot.row.data, slot.row.id)
+	} else {
+		err = overwrite(s, slot.row.id, slot.row.data)
 	}
 	if err != nil {
 		return err
 	}
 	return t.sweep(slot.name)
+}
+
+func overwrite(s programs.System, id int64, data []byte) error {
+	if s.TryOverwrite(table, id, data) {
+		return nil
+	}
+	return s.Exec(updatePage, data, id)
 }
 
 // ExpirySteps says that an expiry is late by less than a 32nd of the life, so that one byte tells apart those of a few lives.

@@ -119,6 +119,7 @@ func (t *tidier) rewrite(at row, added ...record) (err error) {
 	if s.own, err = unpack(s.own[:0], at.data); err != nil {
 		return err
 	}
+	had := len(s.own)
 	for _, r := range added {
 		if i, found := slices.BinarySearchFunc(s.own, r.place, record.compare); found {
 			s.own[i] = r
@@ -129,8 +130,9 @@ func (t *tidier) rewrite(at row, added ...record) (err error) {
 	if s.own, err = t.tidy(s.own, 0); err != nil {
 		return err
 	}
-	if count, size := fitting(s.own, pageBytes); count == len(s.own) && size >= sparseBytes {
-		return t.Exec(updatePage, pack(s.own), at.id)
+	// A sparse page that is filling needs no neighbours. In a small strand every member's first key comes this way.
+	if count, size := fitting(s.own, pageBytes); count == len(s.own) && (size >= sparseBytes || count > had) {
+		return overwrite(t.System, at.id, pack(s.own))
 	}
 	before, err := query(t.System, selectBefore, at.first, int64(neighbours))
 	if err != nil {
