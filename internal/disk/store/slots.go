@@ -193,8 +193,13 @@ func (f *slotFile) allocate() uint32 {
 func (f *slotFile) punchFree(keep int) error {
 	return f.use(toWrite, func(file vfs.File) error {
 		info, err := file.Stat()
-		if err != nil || allocated(info) <= offset(uint32(f.busy.count()+keep)) {
+		if err != nil {
 			return err
+		}
+		if allocated(info) <= offset(uint32(f.busy.count()+keep)) {
+			// One that is as small as this has nothing to give back, whichever snapshots end, so no rest need open it again.
+			f.written = f.written && allocated(info) > offset(uint32(keep))
+			return nil
 		}
 		f.written = false
 		end := uint32(info.Size() / pages.Size)
