@@ -238,7 +238,10 @@ func (h *head) propose(b *batch) {
 	if err == nil && b.recorded {
 		err = b.encodeRecord(len(delta))
 	}
-	b.base.release()
+	// Until the batch is known by its index, this keeps the replica from recycling its pages: see [head.readPages].
+	base := b.base
+	b.base = layers{}
+	defer base.release()
 	entry := &wire.Batch{Before: uint64(h.sum), After: uint64(after), Commits: b.commits + b.leap, Seats: b.seats + b.leap, Delta: delta}
 	entry.RosterChanged, entry.RosterIds, entry.EndsKeys = b.rosterChanged, b.rosterIDs, b.endsKeys && b.commits == b.seats
 	if tables := applicationTables(b.tables); len(tables) > 0 && !slices.Equal(tables, h.named) {
@@ -262,6 +265,7 @@ func (h *head) propose(b *batch) {
 	h.sum, b.bytes = after, len(delta)
 	h.sendEarly(b, index, after)
 	h.flights.proposed(b, index)
+	base.release()
 	h.Applied()
 }
 
@@ -364,15 +368,22 @@ func (f *flights) nextCut() (b *batch, more bool) {
 	return b, len(f.cuts) > 0
 }
 
-// changes returns those of all the batches.
-func (f *flights) changes() []pages.Changes {
+func (f *flights) list() []*batch {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	all := make([]pages.Changes, len(f.batches))
-	for i, flying := range f.batches {
-		all[i] = flying.changes
+	return slices.Clone(f.batches)
+}
+
+// changesAfter returns those of the listed batches that a replica lacks at an index.
+func (f *flights) changesAfter(listed []*batch, applied uint64) (lacking []pages.Changes) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, b := range listed {
+		if b.index == 0 || b.index > applied {
+			lacking = append(lacking, b.changes)
+		}
 	}
-	return all
+	return lacking
 }
 
 func (f *flights) proposed(b *batch, index uint64) {

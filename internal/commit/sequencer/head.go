@@ -125,17 +125,18 @@ func (h *head) readPages() error {
 	if h.pages.isHeld() {
 		return nil
 	}
-	above := h.flights.changes()
-	// Taken after that list, the snapshot can only be newer than the first batch in it, which does no harm.
+	flying := h.flights.list()
+	// Taken after that list, the snapshot has whatever has left it.
 	committed, err := h.Replica.Head()
 	if err != nil {
 		return err
 	}
-	h.pages.base, h.pages.above = committed, above
+	// The pages of a batch that it has are the replica's, which may have recycled them while no snapshot was held.
+	h.pages.base, h.pages.above = committed, h.flights.changesAfter(flying, committed.Index)
 	switch {
 	case committed.Term > h.Term, h.ctx.Err() != nil: // a later tenure of this voter may have the same term
 		return context.Canceled
-	case len(above) == 0 && committed.Checksum != h.sum:
+	case len(flying) == 0 && committed.Checksum != h.sum:
 		return errors.New("the replica's pages are not those that the last batch left")
 	}
 	return nil

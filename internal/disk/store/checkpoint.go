@@ -46,9 +46,8 @@ func (p *Pages) writing(name string, operation func() error) error {
 // checkpoint saves the head, with the given staged table, unless it is saved already.
 func (p *Pages) checkpoint(staged *table) error {
 	p.mu.Lock()
-	s, unsaved := p.head, p.unsaved
+	s, unsaved := p.holdHead(), p.unsaved
 	v := s.view.Load()
-	s.refs++
 	p.mu.Unlock()
 	defer s.Release()
 	if !unsaved {

@@ -44,6 +44,9 @@ type Pages struct {
 	// expired counts the snapshots that have left old and are still held.
 	expired    int
 	superseded []supersededPage // in the order of their deaths
+	compact    compactHead
+	// listed says that it is among the store's expanded.
+	listed atomic.Bool
 }
 
 func openPages(s *Store, strand ids.Strand) (*Pages, error) {
@@ -75,6 +78,11 @@ func (p *Pages) emptyTable() *table { return &table{file: &p.file, used: bitmap{
 func (p *Pages) Head() *Snapshot {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	return p.holdHead()
+}
+
+func (p *Pages) holdHead() *Snapshot {
+	p.expandHead()
 	p.head.refs++
 	return p.head
 }
@@ -120,6 +128,7 @@ func (p *Pages) AdvanceFrom(s *Snapshot, m Mark, c pages.Changes) bool {
 }
 
 func (p *Pages) advance(m Mark, c pages.Changes) {
+	p.expandHead()
 	v, written, number := *p.head.view.Load(), p.head.written, p.head.number+1
 	for n, page := range c.Pages {
 		p.supersede(v.recent.find(n))
@@ -135,6 +144,7 @@ func (p *Pages) advance(m Mark, c pages.Changes) {
 	if p.head.written-p.measured > int64(p.limits.memory/16) {
 		p.limitMemory()
 	}
+	p.noteUse()
 }
 
 func (p *Pages) replaceHead(next *Snapshot, v *view) {
@@ -145,7 +155,7 @@ func (p *Pages) replaceHead(next *Snapshot, v *view) {
 	}
 	next.owner, next.number = p, p.head.number+1
 	next.view.Store(v)
-	p.head = next
+	p.head, p.compact = next, compactHead{}
 	p.count.Store(next.count)
 }
 
@@ -182,7 +192,7 @@ func (p *Pages) expireThrough(i int) {
 func (p *Pages) Dirty() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.head.view.Load().recent.size * pages.Size
+	return (p.head.view.Load().recent.size + p.compact.pages) * pages.Size
 }
 
 // Rest releases the descriptor, the caches and the spare disk of an idle strand. Any use wakes it.
@@ -211,7 +221,13 @@ func (p *Pages) Linger() (bytes int) {
 	v := p.head.view.Load()
 	p.mu.Unlock()
 	kept := v.table.kept.Load()
-	if p.Rest(); kept == nil {
+	p.Rest()
+	return v.forgetChanged(kept)
+}
+
+// forgetChanged has the table keep those of some pages that the view has not changed, and returns their size.
+func (v *view) forgetChanged(kept *recent) (bytes int) {
+	if kept == nil {
 		return 0
 	}
 	var current recent

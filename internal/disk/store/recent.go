@@ -61,11 +61,15 @@ func (r recent) with(n uint32, page *pages.Page, version uint64) recent {
 
 // each visits every page, in no useful order.
 func (node *recentNode) each(visit func(n uint32, page *pages.Page)) {
+	node.eachNode(func(node *recentNode) { visit(node.n, node.page) })
+}
+
+func (node *recentNode) eachNode(visit func(*recentNode)) {
 	if node == nil {
 		return
 	}
-	visit(node.n, node.page)
+	visit(node)
 	for _, child := range &node.below {
-		child.each(visit)
+		child.eachNode(visit)
 	}
 }

@@ -44,9 +44,12 @@ func (p *Pages) supersede(old *recentNode) {
 	}
 }
 
+// isRead reports whether a holder may be reading the pages of later heads.
+func (s *Snapshot) isRead() bool { return s.refs > s.parked }
+
 func (p *Pages) recycle() {
 	oldestRead := p.head.number
-	if i := slices.IndexFunc(p.old, func(s *Snapshot) bool { return s.refs > s.parked }); i >= 0 {
+	if i := slices.IndexFunc(p.old, (*Snapshot).isRead); i >= 0 {
 		oldestRead = p.old[i].number
 	}
 	done := 0

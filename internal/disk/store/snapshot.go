@@ -154,4 +154,5 @@ func (s *Snapshot) Release() {
 		}
 	}
 	p.recycle()
+	p.noteUse()
 }

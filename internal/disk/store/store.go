@@ -58,6 +58,7 @@ type Store struct {
 	reads      readTimes
 	files      openFiles
 	loans      loans
+	expanded   expanded
 
 	mu      sync.Mutex
 	strands map[ids.Strand]*Pages // nil once closed
@@ -72,6 +73,7 @@ func Open(dir string, o Options) (*Store, error) {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Store{files: openFiles{most: ration.PageFiles()}, folder: folder{o.FS, dir}, strands: map[ids.Strand]*Pages{}}
+	s.expanded.strands = make([]*Pages, expandedHeads)
 	if err := s.open(o); err != nil {
 		if s.lock != nil {
 			err = errors.Join(err, s.lock.Close())
@@ -176,6 +178,7 @@ func (s *Store) DropPages(strand ids.Strand) error {
 		defer s.measureSoon()
 		return s.folder.sub(pagesFolder).remove(strand.String())
 	}
+	s.expanded.remove(p)
 	// The strand's writer may be waiting for the very room that this makes. Its next use of the file fails.
 	err = errors.Join(p.file.release(true), s.folder.sub(pagesFolder).remove(strand.String()))
 	s.measureSoon()
