@@ -366,10 +366,8 @@ func (s *session) store(sys programs.System) error {
 	if s.row != 0 {
 		return setState(sys, s.row, state)
 	}
-	rows, err := sys.Query(`INSERT INTO strand_private_sessions(name, state) VALUES(?, ?) RETURNING id`, s.name, state)
-	if err == nil {
-		s.row = column[int64](rows[0], 0)
-	}
+	var err error
+	s.row, err = sys.Insert(`INSERT INTO strand_private_sessions(name, state) VALUES(?, ?)`, s.name, state)
 	return err
 }
 

@@ -22,6 +22,16 @@ func (s system) Exec(sql string, args ...any) error {
 	})
 }
 
+func (s system) Insert(sql string, args ...any) (id int64, err error) {
+	if err = s.Exec(sql, args...); err == nil {
+		err = s.c.guard(context.Background(), func() error {
+			id = s.c.db.LastInsertRowID()
+			return nil
+		})
+	}
+	return id, err
+}
+
 func (s system) Query(sql string, args ...any) (rows [][]any, err error) {
 	err = s.c.guard(context.Background(), func() (err error) {
 		if err := s.c.readyFor(!strings.HasPrefix(sql, "SELECT ") || strings.Contains(sql, ";")); err != nil {

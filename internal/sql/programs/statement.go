@@ -79,6 +79,8 @@ type Undo struct {
 type System interface {
 	Exec(sql string, args ...any) error
 	Query(sql string, args ...any) ([][]any, error)
+	// Insert is Exec for one new row, whose id it returns. RETURNING would make a temporary table.
+	Insert(sql string, args ...any) (int64, error)
 
 	// The next two are shortcuts, for a private table of [NamedRow]s. If one reports false it has done nothing, and SQL must.
 
