@@ -207,8 +207,7 @@ func (h *head) loadSchema() error {
 	if err := h.readPages(); err != nil {
 		return err
 	}
-	_, err := h.writer.Query(`SELECT 1`)
-	return err
+	return h.writer.Load()
 }
 
 // retire reports that the strand is idle: no batch is in flight and nothing waits.

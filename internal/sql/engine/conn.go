@@ -42,13 +42,8 @@ type conn struct {
 	meter    meter
 
 	members, system statementCache
-	tables          map[string]*table
 	schema          schemaPages
-	quarantine      quarantineCache
-	// namesPrivate says whether any view or trigger names a private table. It is nil until that has been looked up.
-	namesPrivate *bool
-	privateViews []string
-	named        []namedRoots
+	findings
 	// outdated says that SQLite's cache may hold a named row that has been overwritten.
 	outdated bool
 	// builds are those of the Writer that is using the connection.
@@ -98,7 +93,7 @@ func openConn(base pages.Source, spareDir string) (*conn, error) {
 }
 
 func openConfigured(base pages.Source, spareDir string, configure func(*conn) error) (c *conn, err error) {
-	c = &conn{file: newFile(spareDir), members: newStatementCache(), system: newStatementCache(), tables: map[string]*table{}}
+	c = &conn{file: newFile(spareDir), members: newStatementCache(), system: newStatementCache(), findings: newFindings()}
 	if err := c.file.attach(base); err != nil {
 		return nil, err
 	}

@@ -118,13 +118,13 @@ func nameInC(symbol string) string {
 // callerOf names the SQLite function that called the given one, from which the running callback was reached.
 func callerOf(name string) string {
 	var stack [10]uintptr
-	frames := runtime.CallersFrames(stack[:runtime.Callers(3, stack[:])])
-	for callee, more := "", true; more; {
-		var frame runtime.Frame
-		if frame, more = frames.Next(); callee == name {
-			return nameInC(frame.Function)
+	callee := ""
+	for _, next := range stack[:runtime.Callers(3, stack[:])] {
+		caller := nameInC(runtime.FuncForPC(next - 1).Name()) // frames would also find lines, which is slow in functions so long
+		if callee == name {
+			return caller
 		}
-		callee = nameInC(frame.Function)
+		callee = caller
 	}
 	return ""
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/ration"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -182,7 +183,7 @@ func (p *Pool) acquire(base Base, limited bool) (*pooled, error) {
 		c = nil
 	}
 	if c == nil {
-		if c, err = p.obtain(base.Pages, false); err != nil {
+		if c, err = p.obtain(base.Pages, false, true); err != nil {
 			p.release(nil)
 			return nil, err
 		}
@@ -196,30 +197,43 @@ func (p *Pool) acquire(base Base, limited bool) (*pooled, error) {
 }
 
 // obtain returns a connection on src: one that has its schema loaded, or else one that has been idle for a while,
-// or else a new one.
-func (p *Pool) obtain(src pages.Source, writes bool) (*pooled, error) {
+// or else a new one. Without search, the caller knows that there is none of the first kind.
+func (p *Pool) obtain(src pages.Source, writes, search bool) (*pooled, error) {
 	first := pages.New()
 	defer pages.Recycle(first)
 	if err := (pages.Overlay{Base: src}).Read(0, first); err != nil {
 		return nil, fmt.Errorf("read page 0: %w", err)
 	}
-	c := p.takeMatching(src, first, writes)
-	sameSchema := c != nil
-	if !sameSchema {
-		c = p.takeSpare(formatOf(first), writes)
-	}
-	if c != nil {
-		if c.adopt(src, sameSchema) {
+	if search {
+		if c := p.takeMatching(src, first, writes); c.takesUp(src, true) {
 			return c, nil
 		}
+	}
+	c := p.takeSpare(formatOf(first), writes)
+	if !c.takesUp(src, false) {
+		conn, err := openConn(src, p.spareDir)
+		if err != nil {
+			return nil, err
+		}
+		conn.windows = p.windows
+		c = &pooled{conn: conn, writes: writes}
+	}
+	if writes {
+		task.Locked(&p.mu, func() { p.resting.shelf.restore(c.conn) })
+	}
+	return c, nil
+}
+
+// takesUp is [conn.adopt] for a connection that may be nil, and that is closed if it fails.
+func (c *pooled) takesUp(src pages.Source, sameSchema bool) bool {
+	if c == nil {
+		return false
+	}
+	adopted := c.adopt(src, sameSchema)
+	if !adopted {
 		c.close()
 	}
-	conn, err := openConn(src, p.spareDir)
-	if err != nil {
-		return nil, err
-	}
-	conn.windows = p.windows
-	return &pooled{conn: conn, writes: writes}, nil
+	return adopted
 }
 
 // takeMatching takes an idle connection whose schema is that of src, if it finds one. Pages are read outside the lock.
@@ -392,6 +406,9 @@ func (p *Pool) closeIdle(unwanted func(*pooled) bool) {
 			closing = append(closing, p.resting.remove(e))
 		}
 		e = next
+	}
+	if len(closing) > 0 && p.resting.byAge.Len() == 0 {
+		p.resting.shelf = shelf{}
 	}
 	p.mu.Unlock()
 	for _, c := range closing {

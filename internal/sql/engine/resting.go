@@ -32,13 +32,14 @@ type resting struct {
 	bySchema map[schemaName][]*list.Element
 	// bytes is the sum of their footprints.
 	bytes, maxBytes int64
+	shelf           shelf
 }
 
 // add returns the connections that c displaces.
 func (r *resting) add(c *pooled) (displaced []*pooled) {
 	c.footprint = c.module.footprint()
 	for r.byAge.Len() > 0 && !r.hasRoom(c.footprint) {
-		displaced = append(displaced, r.remove(r.byAge.Front()))
+		displaced = append(displaced, r.displaceOldest())
 	}
 	name := c.schema.name
 	r.bySchema[name], r.bytes = append(r.bySchema[name], r.byAge.PushBack(c)), r.bytes+c.footprint
@@ -82,7 +83,14 @@ func (r *resting) takeNewest(suits func(*pooled) bool) *pooled {
 // takeOldest removes the connection that has rested longest, if that one suits.
 func (r *resting) takeOldest(suits func(*pooled) bool) *pooled {
 	if e := r.byAge.Front(); e != nil && suits(e.Value.(*pooled)) {
-		return r.remove(e)
+		return r.displaceOldest()
 	}
 	return nil
+}
+
+// displaceOldest removes a connection to make room for another schema.
+func (r *resting) displaceOldest() *pooled {
+	c := r.remove(r.byAge.Front())
+	r.shelf.put(c.conn)
+	return c
 }

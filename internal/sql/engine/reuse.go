@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/ncruces/go-sqlite3"
+
 	"github.com/strandline/strandline/internal/disk/pages"
 )
 
@@ -44,6 +46,8 @@ func (s *schemaPages) add(n uint32, page *pages.Page) {
 		s.rest[n] = pages.DigestOf(page[:])
 	}
 }
+
+func (s *schemaPages) pages() int { return 1 + len(s.rest) }
 
 func (s *schemaPages) setName() {
 	all := slices.Clone(s.first[:])
@@ -96,9 +100,11 @@ func (c *conn) adopt(src pages.Source, sameSchema bool) bool {
 		}
 		c.members.clear()
 		c.system.clear()
-		clear(c.tables)
 		clear(c.panes)
-		c.namesPrivate, c.named, c.quarantine = nil, nil, quarantineCache{}
+		c.findings = newFindings()
+		if _, err := c.db.Config(sqlite3.DBCONFIG_ENABLE_QPSG, false); err != nil { // which goes with the quarantine
+			return err
+		}
 		return c.observeSchema(func() error { return c.exec("PRAGMA writable_schema = RESET") })
 	}) == nil
 }

@@ -75,18 +75,19 @@ const quietAfter, maxQuietPages = 10 * time.Millisecond, 24
 // borrow returns a connection on the Writer's pages.
 func (w *Writer) borrow() (*pooled, error) {
 	c := w.pool.takeResting(w.schema)
-	switch {
-	case c == nil:
-	case c.lent == w.lent && (c.file.moved <= maxQuietPages || time.Since(c.idleSince) < quietAfter):
+	if c != nil && c.lent == w.lent && (c.file.moved <= maxQuietPages || time.Since(c.idleSince) < quietAfter) {
 		c.file.base = &w.batch // nobody has used it since, so all that it remembers is true
 		return c, nil
-	case c.adopt(&w.batch, true):
-		return c, nil
-	default:
-		c.close()
 	}
-	return w.pool.obtain(&w.batch, true)
+	if c.takesUp(&w.batch, true) {
+		return c, nil
+	}
+	// A search compares pages, and finds only what the schema's true name would have.
+	return w.pool.obtain(&w.batch, true, c != nil || w.schema == nameOfSpell(w.lent))
 }
+
+// Load gives the Writer a connection with its schema, ahead of need.
+func (w *Writer) Load() error { return w.connect() }
 
 // Run runs an untrusted program with env's authority. A failure leaves no trace.
 func (w *Writer) Run(env programs.Env, program []byte, b Budget) Outcome {
