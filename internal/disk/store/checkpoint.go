@@ -46,7 +46,7 @@ func (p *Pages) writing(name string, operation func() error) error {
 // checkpoint saves the head, with the given staged table, unless it is saved already.
 func (p *Pages) checkpoint(staged *table) error {
 	p.mu.Lock()
-	s, unsaved := p.holdHead(), p.unsaved
+	s, unsaved := p.head.hold(), p.unsaved
 	v := s.view.Load()
 	p.mu.Unlock()
 	defer s.Release()

@@ -44,7 +44,6 @@ type Pages struct {
 	// expired counts the snapshots that have left old and are still held.
 	expired    int
 	superseded []supersededPage // in the order of their deaths
-	compact    compactHead
 	// listed says that it is among the store's expanded.
 	listed atomic.Bool
 }
@@ -78,13 +77,7 @@ func (p *Pages) emptyTable() *table { return &table{file: &p.file, used: bitmap{
 func (p *Pages) Head() *Snapshot {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.holdHead()
-}
-
-func (p *Pages) holdHead() *Snapshot {
-	p.expandHead()
-	p.head.refs++
-	return p.head
+	return p.head.hold()
 }
 
 // Count returns the number of pages in the latest state.
@@ -128,8 +121,10 @@ func (p *Pages) AdvanceFrom(s *Snapshot, m Mark, c pages.Changes) bool {
 }
 
 func (p *Pages) advance(m Mark, c pages.Changes) {
-	p.expandHead()
 	v, written, number := *p.head.view.Load(), p.head.written, p.head.number+1
+	if v.compact.pages > 0 {
+		v = view{table: v.table, recent: v.compact.expand(number)}
+	}
 	for n, page := range c.Pages {
 		p.supersede(v.recent.find(n))
 		v.recent = v.recent.with(n, page, number)
@@ -155,7 +150,7 @@ func (p *Pages) replaceHead(next *Snapshot, v *view) {
 	}
 	next.owner, next.number = p, p.head.number+1
 	next.view.Store(v)
-	p.head, p.compact = next, compactHead{}
+	p.head = next
 	p.count.Store(next.count)
 }
 
@@ -192,7 +187,8 @@ func (p *Pages) expireThrough(i int) {
 func (p *Pages) Dirty() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return (p.head.view.Load().recent.size + p.compact.pages) * pages.Size
+	v := p.head.view.Load()
+	return (v.recent.size + v.compact.pages) * pages.Size
 }
 
 // Rest releases the descriptor, the caches and the spare disk of an idle strand. Any use wakes it.

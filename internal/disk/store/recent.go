@@ -61,15 +61,11 @@ func (r recent) with(n uint32, page *pages.Page, version uint64) recent {
 
 // each visits every page, in no useful order.
 func (node *recentNode) each(visit func(n uint32, page *pages.Page)) {
-	node.eachNode(func(node *recentNode) { visit(node.n, node.page) })
-}
-
-func (node *recentNode) eachNode(visit func(*recentNode)) {
 	if node == nil {
 		return
 	}
-	visit(node)
+	visit(node.n, node.page)
 	for _, child := range &node.below {
-		child.eachNode(visit)
+		child.each(visit)
 	}
 }

@@ -11,8 +11,8 @@ import (
 // head, and if it is the leader also those of later ones, which it has made. So a page waits until no snapshot from
 // before its death is held.
 //
-// Some snapshots are held for minutes, by code that reads only their own pages. Such a reference is parked. It keeps
-// those pages from being used again, and holds up no others. Whatever is in any doubt is left to the collector.
+// Some snapshots are held for minutes, and seldom read. Such a reference is parked. It keeps its own snapshot's
+// pages, and holds up no others. Whatever is in any doubt is left to the collector.
 
 // maxSuperseded bounds the pages that wait. A large write gains nothing from recycling.
 const maxSuperseded = 512
@@ -22,19 +22,20 @@ type supersededPage struct {
 	born, died uint64
 }
 
-// Park says that one reference is only for the snapshot's own pages. It is released by [Snapshot.ReleaseParked].
+// Park says that one reference reads nothing. Its holder must [Snapshot.Retain] another for that. It is released by [Snapshot.ReleaseParked].
 func (s *Snapshot) Park() {
 	s.owner.mu.Lock()
 	defer s.owner.mu.Unlock()
 	s.parked++
+	s.owner.noteUse()
 }
 
 // ReleaseParked drops a reference that was parked.
 func (s *Snapshot) ReleaseParked() {
 	s.owner.mu.Lock()
+	defer s.owner.mu.Unlock()
 	s.parked--
-	s.owner.mu.Unlock()
-	s.Release()
+	s.release()
 }
 
 // supersede notes that the next head has another page in place of one. The caller holds p.mu, as for recycle.
@@ -44,7 +45,7 @@ func (p *Pages) supersede(old *recentNode) {
 	}
 }
 
-// isRead reports whether a holder may be reading the pages of later heads.
+// isRead reports whether a holder may be reading its pages, or those of later heads.
 func (s *Snapshot) isRead() bool { return s.refs > s.parked }
 
 func (p *Pages) recycle() {

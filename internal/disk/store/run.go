@@ -10,7 +10,7 @@ import (
 
 // ReadRun implements [pages.RunReader]. It reads the pages that lie next to one another in the file.
 func (s *Snapshot) ReadRun(first uint32, dst []pages.Page) (count int) {
-	v := s.view.Load()
+	v := s.readable()
 	if v == nil || first >= s.count {
 		return 0
 	}

@@ -33,8 +33,9 @@ type Snapshot struct {
 
 // view is a checkpoint and the changes made since.
 type view struct {
-	table  *table
-	recent recent
+	table   *table
+	recent  recent
+	compact compact
 }
 
 // Mark names the snapshot's state.
@@ -60,7 +61,7 @@ func (s *Snapshot) Read(n uint32, dst *pages.Page) error {
 
 // Lend implements [pages.Lender]. The page is valid for as long as the caller holds the snapshot.
 func (s *Snapshot) Lend(n uint32) *pages.Page {
-	v := s.view.Load()
+	v := s.readable()
 	if v == nil || n >= s.count {
 		return nil
 	}
@@ -116,7 +117,7 @@ func (s *Snapshot) look(n uint32, read func(*view) error) error {
 	if n >= s.count {
 		return fmt.Errorf("page %d is beyond the last of %d", n, s.count)
 	}
-	for v := s.view.Load(); v != nil; v = s.view.Load() {
+	for v := s.readable(); v != nil; v = s.readable() {
 		if err := read(v); err == nil {
 			return nil
 		} else if s.view.Load() == v {
@@ -133,15 +134,18 @@ func (s *Snapshot) Expired() bool { return s.view.Load() == nil }
 func (s *Snapshot) Retain() *Snapshot {
 	s.owner.mu.Lock()
 	defer s.owner.mu.Unlock()
-	s.refs++
-	return s
+	return s.hold()
 }
 
 // Release drops a reference.
 func (s *Snapshot) Release() {
+	s.owner.mu.Lock()
+	defer s.owner.mu.Unlock()
+	s.release()
+}
+
+func (s *Snapshot) release() {
 	p := s.owner
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	if s.refs--; s.refs < 0 {
 		panic("store: a snapshot was released twice")
 	}

@@ -73,7 +73,7 @@ func Open(dir string, o Options) (*Store, error) {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Store{files: openFiles{most: ration.PageFiles()}, folder: folder{o.FS, dir}, strands: map[ids.Strand]*Pages{}}
-	s.expanded.strands = make([]*Pages, expandedHeads)
+	s.expanded.strands = make([]*Pages, expandedStrands)
 	if err := s.open(o); err != nil {
 		if s.lock != nil {
 			err = errors.Join(err, s.lock.Close())

@@ -92,6 +92,8 @@ func (t *Trail) Leap(known *State, dense bool) (*raftpb.Entry, *Trail) {
 	if err != nil {
 		return nil, nil
 	}
+	defer head.Retain().Release() // both are parked by their trails
+	defer from.Retain().Release()
 	numbers, tables, next := slices.Collect(maps.Keys(t.pages)), slices.Sorted(maps.Keys(t.tables)), r.startTrail(head)
 	unlock()
 	sameShape := head.lineage == from.lineage && head.Roster == from.Roster && head.Config == from.Config && head.Roster == known.Roster
