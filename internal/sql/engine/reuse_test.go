@@ -2,7 +2,9 @@ package engine
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -209,4 +211,34 @@ func TestARestingWriterTakesNoOtherStrandsRules(t *testing.T) {
 			s.want(`SELECT DISTINCT v FROM t`, fmt.Sprint(1+round%2))
 		}
 	}
+}
+
+// Two strands take turns on one connection. They differ in what a payment looks up.
+func TestWhatWasFoundInASchemaOutlastsItsConnection(t *testing.T) {
+	pool := NewPool("")
+	defer pool.Close()
+	pool.FitMemory(restingShare << 20)
+	var shared, alone []*testStrand
+	for _, schema := range []string{`CREATE TABLE t(id INTEGER PRIMARY KEY, v)`, `CREATE TABLE t(id INT, v PRIMARY KEY) WITHOUT ROWID`} {
+		s := newStrand(t, schema)
+		head := s.head.clone()
+		w, err := pool.NewWriter(head)
+		must(t, err)
+		defer w.Close()
+		w.Rest()
+		shared, alone = append(shared, &testStrand{t: t, head: head, writer: w}), append(alone, s)
+	}
+	for round := range 6 {
+		s, program := shared[round%2], script(t, fmt.Sprintf(`INSERT INTO t(v) VALUES(%d)`, round))
+		got, want := s.submit(admin, program), alone[round%2].submit(admin, program)
+		if fmt.Sprint(got) != fmt.Sprint(want) || !equalChanges(s.head.Changes, alone[round%2].head.Changes) {
+			t.Fatalf("round %d gave %v, want %v, or other pages", round, got, want)
+		}
+		asked := slices.ContainsFunc(slices.Collect(maps.Keys(s.writer.conn.system.bySQL)), func(sql string) bool { return strings.Contains(sql, "sqlite_schema WHERE type") })
+		if s.writer.Rest(); asked != (round < 2) || pool.resting.byAge.Len() != 1 {
+			t.Errorf("in round %d, asked = %t, and %d connections rest", round, asked, pool.resting.byAge.Len())
+		}
+	}
+	pool.closeIdle(func(*pooled) bool { return true })
+	equal(t, len(pool.resting.shelf.bySchema), 0)
 }
