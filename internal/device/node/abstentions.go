@@ -5,11 +5,13 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -23,13 +25,42 @@ const buckets, digestSize = 64, 8
 
 func bucketOf(id ids.Strand) int { return int(id[0]) % buckets }
 
-func digestsOf(strands []heldStrand) []byte {
+func digestsOf(strands []ids.Strand) []byte {
 	digests := make([]byte, buckets*digestSize)
-	for _, s := range strands {
-		digest := digests[bucketOf(s.id)*digestSize:]
-		binary.BigEndian.PutUint64(digest, binary.BigEndian.Uint64(digest)+xxh3.Hash(s.id[:]))
+	for _, id := range strands {
+		digest := digests[bucketOf(id)*digestSize:]
+		binary.BigEndian.PutUint64(digest, binary.BigEndian.Uint64(digest)+xxh3.Hash(id[:]))
 	}
 	return digests
+}
+
+// lastVotes lists, for each fellow, the strands in which this node was last seen to be able to vote beside it.
+type lastVotes struct {
+	lock   task.LongLock
+	beside map[ids.Device][]ids.Strand
+	until  time.Time
+}
+
+// votesBeside answers all the fellows that ask at about one time from one walk of the strands. That stands for
+// a millisecond for each strand, so it takes about 1% of a host's time however many ask.
+func (n *Node) votesBeside(fellow ids.Device) ([]ids.Strand, error) {
+	last := &n.health.votes
+	if err := last.lock.LockUnless(n.ctx); err != nil {
+		return nil, err
+	}
+	defer last.lock.Unlock()
+	if now := time.Now(); !now.Before(last.until) {
+		stored := n.storedStrands()
+		last.beside, last.until = map[ids.Device][]ids.Strand{}, now.Add(min(time.Duration(len(stored))*time.Millisecond, healthLife))
+		inSpareTime(n, stored, func(s storedStrand) {
+			if turnout := n.turnoutOf(s.heldStrand, nil); turnout.Present == turnout.Voters {
+				for _, d := range s.voters {
+					last.beside[d] = append(last.beside[d], s.id)
+				}
+			}
+		})
+	}
+	return last.beside[fellow], nil
 }
 
 // answerSharedStrands gives a byte for each bucket, which is 1 if it differs, and then the ids in those.
@@ -37,10 +68,10 @@ func (n *Node) answerSharedStrands(asker ids.Device, theirs []byte) (*wire.Reply
 	if len(theirs) != buckets*digestSize {
 		return nil, failure.New(failure.Invalid, "the digests are malformed")
 	}
-	voting := slices.DeleteFunc(n.storedStrands(), func(s heldStrand) bool {
-		turnout := n.turnoutOf(s, nil)
-		return !slices.Contains(s.voters(), asker) || turnout.Present < turnout.Voters
-	})
+	voting, err := n.votesBeside(asker)
+	if err != nil {
+		return nil, err
+	}
 	ours, differs := digestsOf(voting), make([]byte, buckets)
 	for i := range buckets {
 		if !bytes.Equal(ours[i*digestSize:][:digestSize], theirs[i*digestSize:][:digestSize]) {
@@ -48,9 +79,9 @@ func (n *Node) answerSharedStrands(asker ids.Device, theirs []byte) (*wire.Reply
 		}
 	}
 	body := slices.Clone(differs)
-	for _, s := range voting {
-		if differs[bucketOf(s.id)] == 1 {
-			body = append(body, s.id[:]...)
+	for _, id := range voting {
+		if differs[bucketOf(id)] == 1 {
+			body = append(body, id[:]...)
 		}
 	}
 	return &wire.Reply{Body: body}, nil
@@ -60,7 +91,11 @@ func (n *Node) answerSharedStrands(asker ids.Device, theirs []byte) (*wire.Reply
 func (n *Node) disowned(ctx context.Context, fellow ids.Device, via ids.Strand, shared []heldStrand) ([]heldStrand, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
-	reply, err := n.device.Call(ctx, fellow, link.Urgent, via, &wire.Call{Request: &wire.Call_SharedStrands{SharedStrands: digestsOf(shared)}}, nil)
+	believed := make([]ids.Strand, len(shared))
+	for i, s := range shared {
+		believed[i] = s.id
+	}
+	reply, err := n.device.Call(ctx, fellow, link.Urgent, via, &wire.Call{Request: &wire.Call_SharedStrands{SharedStrands: digestsOf(believed)}}, nil)
 	if err != nil {
 		return nil, err
 	} else if len(reply.GetBody()) < buckets {

@@ -54,7 +54,7 @@ func (n *Node) askFellows() {
 // lookAfterFellows serves a restored host that doesn't know of this one, and so can't ask. A poll has it find what it lacks.
 func (n *Node) lookAfterFellows() {
 	for task.Sleep(n.ctx, timing.Rarely) && n.device.Awake(n.ctx) == nil {
-		if n.config.Host != nil || slices.ContainsFunc(n.storedStrands(), func(s heldStrand) bool { return s.facts().HasLoneHost() }) {
+		if n.config.Host != nil || slices.ContainsFunc(n.storedStrands(), func(s storedStrand) bool { return s.facts().HasLoneHost() }) {
 			n.AbsentFellows(n.ctx)
 		}
 	}

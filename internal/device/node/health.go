@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/strands/strand"
 )
@@ -60,6 +61,7 @@ type lastHealth struct {
 	scraping atomic.Bool
 	// polls holds what each fellow was last found to be. The lock guards it.
 	polls map[ids.Device]*poll
+	votes lastVotes
 }
 
 // poll is the result of asking one fellow.
@@ -86,11 +88,38 @@ func (n *Node) AbsentFellows(ctx context.Context) Absences {
 	return health.Absences
 }
 
-// storedStrands lists those of which this node is a voter.
-func (n *Node) storedStrands() []heldStrand {
-	return slices.DeleteFunc(n.heldStrands(), func(s heldStrand) bool {
-		return s.membership.GetRemoved() || !slices.Contains(s.voters(), n.Device()) || n.failureToOpen(s.slot) != nil || s.facts().Orphaned()
+// storedStrand is one of which this node is a voter.
+type storedStrand struct {
+	heldStrand
+	voters []ids.Device
+}
+
+// storedStrands lists them.
+func (n *Node) storedStrands() (stored []storedStrand) {
+	inSpareTime(n, n.heldStrands(), func(s heldStrand) {
+		voters := s.voters()
+		if !s.membership.GetRemoved() && slices.Contains(voters, n.Device()) && n.failureToOpen(s.slot) == nil && !s.facts().Orphaned() {
+			stored = append(stored, storedStrand{s, voters})
+		}
 	})
+	return stored
+}
+
+// strandsPerTurn take about a millisecond to look at, since none is in the processor's caches.
+const strandsPerTurn = 256
+
+// inSpareTime visits some strands. Beside the loop, a walk of thousands would take half of a host's only core for as long
+// as it lasted, and so have visitors turned away. The first few wait for no turn.
+func inSpareTime[S any](n *Node, strands []S, visit func(S)) {
+	endTurn := func() {}
+	defer func() { endTurn() }()
+	for i, s := range strands {
+		if i > 0 && i%strandsPerTurn == 0 {
+			endTurn()
+			endTurn, _ = n.device.Network.Loop().Turn(n.ctx, loop.Queries) // a node that is closing need not wait
+		}
+		visit(s)
+	}
 }
 
 func (n *Node) healthSince(ctx context.Context, since time.Time, sought int) (Health, error) {
@@ -106,15 +135,15 @@ func (n *Node) healthSince(ctx context.Context, since time.Time, sought int) (He
 	if err != nil {
 		return Health{}, err
 	}
-	for _, s := range stored {
-		turnout := n.turnoutOf(s, health.Absences[s.id])
+	inSpareTime(n, stored, func(s storedStrand) {
+		turnout := n.turnoutOf(s.heldStrand, health.Absences[s.id])
 		if turnout.Degraded() {
 			health.Degraded++
 		}
 		if turnout.Fragile() {
 			health.Fragile++
 		}
-	}
+	})
 	n.health.last.Store(&datedHealth{health, time.Now()})
 	return health, nil
 }
@@ -133,11 +162,11 @@ func (n *Node) turnoutOf(s heldStrand, absent []ids.Device) strand.Turnout {
 }
 
 // pollFellows fills in all but the counts of strands in trouble. The caller holds the lock.
-func (n *Node) pollFellows(ctx context.Context, stored []heldStrand, sought int) (Health, error) {
+func (n *Node) pollFellows(ctx context.Context, stored []storedStrand, sought int) (Health, error) {
 	shared := map[ids.Device][]heldStrand{}
 	for _, s := range stored {
-		for _, d := range s.voters() {
-			shared[d] = append(shared[d], s)
+		for _, d := range s.voters {
+			shared[d] = append(shared[d], s.heldStrand)
 		}
 	}
 	delete(shared, n.Device())
