@@ -1,6 +1,9 @@
 package node
 
-import "github.com/strandline/strandline/internal/basics/ids"
+import (
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/loop"
+)
 
 // OpenStrands counts those that are not folded.
 func (n *Node) OpenStrands() int { return len(n.openSlots()) }
@@ -31,3 +34,12 @@ func (n *Node) FoldNow() (folded int) {
 
 // Panicked is what follows a panic in a strand.
 func (n *Node) Panicked(id ids.Strand) { n.panicked(id, errFailed) }
+
+// SpareTurns counts those that walks of the strands, and live queries, have taken.
+func (n *Node) SpareTurns() uint64 { return n.device.Network.Loop().Usage()[loop.Queries].Steps }
+
+// VotesBeside counts the strands that a fellow would be told of.
+func (n *Node) VotesBeside(fellow ids.Device) (int, error) {
+	strands, err := n.votesBeside(fellow)
+	return len(strands), err
+}

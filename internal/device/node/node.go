@@ -152,7 +152,7 @@ func Open(c Config) (*Node, error) {
 	}
 	c.Relays = relayaddr.First(c.Relays, ids.DeviceOf(disk.Key()), relayaddr.PerNode)
 	n := &Node{
-		config: c, machineMemory: memory, ready: make(chan struct{}), calls: newCalls(), recalling: task.NewLongLock(), health: lastHealth{lock: task.NewLongLock()},
+		config: c, machineMemory: memory, ready: make(chan struct{}), calls: newCalls(), recalling: task.NewLongLock(), health: lastHealth{lock: task.NewLongLock(), votes: lastVotes{lock: task.NewLongLock()}},
 		rerouted: make(chan struct{}, 1), hurried: make(chan struct{}, 1),
 		slots: map[ids.Strand]*slot{}, names: map[string]*slot{}, left: map[ids.Strand]bool{}, ticketed: map[ids.Device]time.Time{},
 		ticketsOwed: map[ids.Device]bool{},
