@@ -6,7 +6,7 @@ On one seed the tail is now within its targets. **A payment's cost and the live 
 ## Method
 
 `strandlab payday --slice --seed 703 --phases steady,both-die --warmup 30s --phase 45s --audit-share 0.002 --cpu-profiles DIR`, on 32 cores that ran nothing else. That seed had been [the worst](slices.md#after-the-rebuild).
-A fiftieth of Payday has the same coldness, and was tried first. It had a p99 of 302 ms and met none of what follows: its schemas all fit, and its walks are short.
+A fiftieth of Payday, at twice the load, is nearly as cold and was tried first. It had a p99 of 302 ms and met none of what follows: its schemas all fit, and its walks are short.
 
 Each build ran **once**, and they were not alternated. The last two had a patch, not kept, that counted slow payments, pressure, refusals, collections and walks in each quarter of a second.
 
@@ -17,7 +17,7 @@ Each build ran **once**, and they were not alternated. The last two had a patch,
 | With all that is below, [released grants](admission.md) and smaller open strands | **392** | **3.3** | **888** | **100%; 315; 962** |
 
 - The second run's profile shows the gains of the first changes, and its total doesn't: all that they left alone took about a fifth longer. So machines of this kind differ by more than any one change gains.
-- **The third had a bug:** a lock was never made, so no host answered its fellows' questions about health. That spared each one walk in 20 s, or about 0.02 ms a payment. Tests of four or more strands meet that bug.
+- **The third had a bug:** a lock was never made, so no host answered its fellows' questions about health. That spared each one walk in 20 s, or about 0.02 ms a payment. It is mended, and the slice was not run again.
 - The lab did not count the third run's peak as recovered, so its deaths began tainted. They took 28 s to recover, and the median grew 1.24 times. When the dead came back, the relays' links were full for 7 s.
 
 ## The tail was not the collections
@@ -59,7 +59,7 @@ These are one host's profile of the first and third runs, as microseconds over t
 | Voters' messages, decoding, applying and feeds | 305 | 300 | 60 | |
 | Opening and folding strands | 81 | 48 | 0 | |
 | Syncs | 176 | 196 | 90 | Half is [the pulse's](synced-pulse.md) |
-| Collecting | 468 | 261 | 50 | A third of that gain is luck: the profiles held two collections and about one and a half |
+| Collecting | 468 | 261 | 50 | With less alive there is more room for garbage. Collections are 34 s apart, where they were about 23 |
 | Health and metrics | 128 | 53 | 10 | About 70 without the bug |
 | Resting replicas | 73 | 33 | 0 | A small file was opened at every rest, to find nothing to give back |
 | Timing the standard job; handshakes; Go's scheduler; the lab's probe | 34; 32; 89; 36 | 45; 34; 66; 38 | 30 | |
@@ -68,7 +68,7 @@ These are one host's profile of the first and third runs, as microseconds over t
 **No part is now over a seventh, and most are three to six times their least.** They touch each strand's memory once in 20 s, so nearly every pointer is a miss of the caches.
 To reach 1.8 ms a payment needs fewer messages and fewer objects, and no further trimming will do.
 
-Half of the strands have a schema of their own, so a host leads about 1,700, and has room for about 540 connections. Three payments in ten therefore load a schema.
+Half of the strands have a schema of their own, so a host leads about 1,700, and has room for about 540 connections. By arithmetic, a third of payments therefore load a schema.
 
 ## The live heap
 
@@ -89,7 +89,7 @@ A strand's changed pages are now compacted once 512 other strands have been used
 
 ## Wrong guesses, and what lost
 
-- **Compacting only a head that nobody holds** saved 68 MB of 366. Every replica parks the last state that it showed, and a feed the one that it sent. So parked snapshots are compacted too, and must be retained before they are read, which the program asserts.
+- **Compacting only a head that nobody holds** saved 47 MB of 366. Every replica parks the last state that it showed, and a feed the one that it sent. So parked snapshots are compacted too, and must be retained before they are read, which the program asserts.
 - Two faults came with recycling those pages, and were found by reading. The sequencer could read a batch in flight that had been applied and compacted, so it now passes over those that its snapshot has. And a superseded page could be recycled twice.
   The tests of the node and the replica were run once with every strand compacted at each chance, and recycled pages poisoned.
 - **Compacting when a replica rests.** With a payment every 22 s, only about a third are resting at a time. Not built.
