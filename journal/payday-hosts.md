@@ -12,9 +12,9 @@ Each build ran **once**, and they were not alternated. The last two had a patch,
 
 | Build | p99 at the peak, ms | Hosts' ms a payment | Live heap, MB | A host and a relay dead: answered; p50; p99 |
 |---|--:|--:|--:|---|
-| 21d08bcc | 1,862 | 3.7 | 1,125 | Not run |
-| With the engine's and the keys' changes, and compact heads | 1,855 | 3.7 | 1,057 | 98.46%; 472; 6,001 |
-| With all that is below, [released grants](admission.md) and smaller open strands | **392** | **3.3** | **888** | **100%; 315; 962** |
+| 9730e335 | 1,862 | 3.7 | 1,125 | Not run |
+| With the engine's and the keys' changes, and compact heads (c82e1190 to 179ff6d2) | 1,855 | 3.7 | 1,057 | 98.46%; 472; 6,001 |
+| With all that is below (to 326076c0), [released grants](admission.md) and smaller open strands | **392** | **3.3** | **888** | **100%; 315; 962** |
 
 - The second run's profile shows the gains of the first changes, and its total doesn't: all that they left alone took about a fifth longer. So machines of this kind differ by more than any one change gains.
 - **The third had a bug:** a lock was never made, so no host answered its fellows' questions about health. That spared each one walk in 20 s, or about 0.02 ms a payment. It is mended, and the slice was not run again.
@@ -89,7 +89,7 @@ A strand's changed pages are now compacted once 512 other strands have been used
 
 ## Wrong guesses, and what lost
 
-- **Compacting only a head that nobody holds** saved 47 MB of 366. Every replica parks the last state that it showed, and a feed the one that it sent. So parked snapshots are compacted too, and must be retained before they are read, which the program asserts.
+- **Compacting only a head that nobody holds** (03173498) saved 47 MB of 366. Every replica parks the last state that it showed, and a feed the one that it sent. So parked snapshots are compacted too, and must be retained before they are read, which the program asserts.
 - Two faults came with recycling those pages, and were found by reading. The sequencer could read a batch in flight that had been applied and compacted, so it now passes over those that its snapshot has. And a superseded page could be recycled twice.
   The tests of the node and the replica were run once with every strand compacted at each chance, and recycled pages poisoned.
 - **Compacting when a replica rests.** With a payment every 22 s, only about a third are resting at a time. Not built.
