@@ -30,7 +30,7 @@ func TestAHostsBackupCopiesWhatHasChangedAndBringsConfinedMembersBack(t *testing
 		bens, key := admin.admit(ben, "s0", "select:t,update:t"), must(must(admin.Strand("s0")).NewRecoveryKey(ctx)).Key
 		w.is(errOf(admin.BackUpGuests(ctx, dir)), strandline.ErrInvalid)
 		admin.stop()
-		time.Sleep(10 * time.Minute) // the hosts fold their guests
+		time.Sleep(3 * time.Minute) // the hosts fold their guests
 		copied, files := host.backUpGuests(dir)
 		w.same(copied, "s0 s1 s2")
 

@@ -57,7 +57,7 @@ func TestOneKeyBringsAMemberBackToAllItsStrands(t *testing.T) {
 		next := w.newMachine(nil)
 		must(next.Join(ctx, must(must(admin.Strand("s0")).Invite(ctx, strandline.InviteOptions{For: "ben"})).Link, strandline.JoinOptions{}))
 		admin.stop()
-		time.Sleep(10 * time.Minute) // the hosts fold their guests
+		time.Sleep(3 * time.Minute) // the hosts fold their guests
 
 		next.returnWith(strandline.DraftRecoveryKey(), strandline.ErrNotFound)
 		for range 2 {
@@ -185,7 +185,7 @@ func TestAKeyThatIsMadeOfflineReachesTheStrandLaterAndReplacesAVoter(t *testing.
 		w.same(key.Strands[0].Done, false)
 		w.same(strings.Contains(fmt.Sprint(must(s.Status(ctx)).Warnings), "doesn't work in this strand yet"), true)
 		mend()
-		time.Sleep(5 * time.Minute)
+		time.Sleep(2 * time.Minute)
 
 		next := w.newMachine(nil)
 		w.same(next.returnWith(key.Key, nil), "s0:")
