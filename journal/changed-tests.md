@@ -738,3 +738,4 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | `TestAWindowAnswersAsSQLiteDoes` has a computed column in its view | So the same seed draws other statements | Not yet read |
 | `TestARemovedLeaderCannotForgeTheVerdictOfAWriteThatWentAhead` has a second case, with a phone that stays awake | The rule for verdicts after a sleep covers the first too, and so hid the plant `unvouched-verdict`. In the first, the sleeping phone's messages are now lost from before the removal | Not yet read |
 | `TestOnlyASavedSwapCounts` plays an earlier relay with the request 255, and not 3 | 3 is now a gated put | Not yet read |
+| The store's tests sleep for a nanosecond after they open one, so that on a virtual clock Pebble's start has finished | Not yet read |

@@ -115,3 +115,8 @@ A device doesn't repeat an answered probe for 1.5 s, which in a quarter of the r
 `TestAQueuedWriteWaitsForAnAbsentVoterThatCanLeadIt` failed once in about 25 runs. A leader that lacks the memory for a write offers the lead to a voter that has spoken in the last second, and otherwise calls the voters for its next try.
 But that try was the outbox's, whose pauses had grown past a second. So the lead moved only if something else happened to wake the strand, which took 48 s there. The leader now tries for 3 s.
 With an absence of 20 s the test failed 1 run of 3 before, and none of 30 after.
+
+## A mutex that stopped the virtual clock
+
+`TestWhatARestartFoundOutlastsTheKernelsCache` hung once on a loaded machine. Pebble's `Close` holds its mutex while a failing sync is tried again, and the goroutine that Pebble starts for its tables' statistics had not yet run.
+It then waited for that mutex, and a virtual clock doesn't advance past such a wait. On a real clock the sync gives up and both go on. The store's tests now let that goroutine finish as they open one. We have only that one dump of the stacks, and did not make it happen again.

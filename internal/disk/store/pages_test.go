@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -29,6 +30,9 @@ func open(t testing.TB, dir string, o Options) *Store {
 	s, err := Open(dir, o)
 	ok(t, err)
 	t.Cleanup(func() { _ = s.Close() })
+	// On a virtual clock this lets the tasks of Pebble's start finish. One that waited for the mutex that a failing
+	// Close holds would stop that clock for good.
+	time.Sleep(time.Nanosecond)
 	return s
 }
 
