@@ -64,7 +64,8 @@ const restoreAttempts = 3
 // The writes that it undoes become [Undone], their keys give [ErrUndone], and no AUTOINCREMENT id is given again.
 //
 // A file with over 32 MiB of rows, or a strand of over 256 MiB, is restored by the rows that differ. Those must then fit 32 MiB.
-// They are found while others write. Those then get [ErrOverloaded] while it looks at what they have changed, and commits.
+// They are found while others write. Those then wait while it looks at what they have changed, and commits.
+// If that takes over two seconds they get [ErrOverloaded], as the admin's own do at once.
 func (s *Strand) Restore(ctx context.Context, path string) (Position, error) {
 	return s.attendRestore(ctx, func(ctx context.Context, begin func() error) (Position, error) { return s.restore(ctx, path, begin) })
 }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 
@@ -50,6 +53,37 @@ func (s story) standsStill() bool {
 		s.is(err, nil)
 	}
 	return err != nil
+}
+
+func TestAPaymentWaitsForARestoresLastAttemptAndThenStands(t *testing.T) {
+	tell(t, "CREATE TABLE notes(body)", func(s story) {
+		file := filepath.Join(s.TempDir(), "backup.db")
+		must(s.Admin.Export(s.Context(), file))
+		var attempts atomic.Int32
+		s.Net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			e := new(wire.Envelope)
+			if wire.Unmarshal(message, e) == nil && slices.ContainsFunc(e.GetSubmit().GetTransactions(), func(tx *wire.Transaction) bool { return programs.IsRestore(tx.GetProgram()) }) {
+				attempts.Add(1)
+				return 300 * time.Millisecond, false
+			}
+			return testkit.Hop, false
+		})
+		awaitAttempt := func(n int32) {
+			for attempts.Load() < n {
+				time.Sleep(time.Millisecond)
+			}
+		}
+		restored := make(chan strandline.Position, 1)
+		go func() { restored <- must(s.Admin.Restore(s.Context(), file)) }()
+		awaitAttempt(1)
+		must(s.Voter.Exec(s.Context(), "CREATE TABLE overtaking(unused)"))
+		awaitAttempt(2)
+		began, paid := time.Now(), must(s.Voter.Exec(s.Context(), "INSERT INTO notes VALUES ('paid')"))
+		if at := <-restored; paid.Position <= at || time.Since(began) > 700*time.Millisecond {
+			s.Error("the payment is at", paid.Position, "after", time.Since(began), "and the restore at", at)
+		}
+		s.shows("SELECT * FROM notes", "[[paid]]")
+	})
 }
 
 func TestWritesSoonGoOnAfterARestoreIsAbandoned(t *testing.T) {

@@ -174,7 +174,13 @@ type stillness struct {
 	admin ids.Device
 	// Reminders put off until, as far as limit.
 	until, limit time.Time
+	// Up to waitUntil programs wait for ended to be closed, and only then are they refused.
+	waitUntil time.Time
+	ended     chan struct{}
 }
+
+// stillWait is enough for most restores' last attempts, and leaves a payment time for its answer.
+const stillWait = 2 * time.Second
 
 var errRestoring = &failure.Error{Code: failure.Overloaded, RetryAfter: time.Second, Message: "an admin is restoring the strand; this transaction was not run"}
 
@@ -187,10 +193,34 @@ func (s *stillness) refusal(j *job) error {
 		}
 		return errReminder
 	}
-	if s.until.IsZero() || time.Now().After(s.until) || len(j.tx.GetProgram()) == 0 || j.tx.RunsNothing() || programs.IsRestore(j.tx.GetProgram()) {
-		return nil
+	if s.keepsOut(j) && !time.Now().Before(s.waitUntil) {
+		return errRestoring
 	}
-	return errRestoring
+	return nil
+}
+
+func (s *stillness) keepsOut(j *job) bool {
+	return !s.until.IsZero() && !time.Now().After(s.until) && len(j.tx.GetProgram()) > 0 && !j.tx.RunsNothing() && !programs.IsRestore(j.tx.GetProgram())
+}
+
+// yieldsToRestore holds a program that is about to run, if it is kept out. The admin's own are refused, since the restore would wait behind them.
+func (h *head) yieldsToRestore(j *job) bool {
+	s := h.stillness
+	switch {
+	case !s.keepsOut(j):
+		return false
+	case h.roster.Devices.Get(j.from).Member == h.roster.Devices.Get(s.admin).Member:
+		h.refuse(errRestoring, j)
+	default:
+		h.holdDuring(j, func() {
+			select {
+			case <-s.ended:
+			case <-time.After(time.Until(s.waitUntil)):
+			case <-h.ctx.Done():
+			}
+		})
+	}
+	return true
 }
 
 func (s *stillness) prolong() { s.until = time.Now().Add(min(timing.Pursuit, time.Until(s.limit))) }
@@ -201,9 +231,13 @@ func (s *stillness) note(j *job, verdict *wire.Verdict) {
 	case verdict == nil || s.until.IsZero() && f == nil || f.Is(failure.Forbidden) || !programs.IsRestore(j.tx.GetProgram()):
 	case engine.IsOvertaken(f.Err()):
 		s.admin, s.limit = j.from, time.Now().Add(MaxSchemaTime)
+		if time.Now().After(s.until) {
+			s.waitUntil, s.ended = time.Now().Add(stillWait), make(chan struct{})
+		}
 		s.prolong()
-	default:
+	case !s.until.IsZero():
 		s.until = time.Time{}
+		close(s.ended)
 	}
 }
 

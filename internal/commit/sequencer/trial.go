@@ -100,6 +100,9 @@ func (c *company) inline(from ids.Device, now time.Time) int {
 
 // runFirst runs a program in its place, unless it proves slow, large or short of room. Then it goes on trial.
 func (h *head) runFirst(j *job, env programs.Env) (*wire.Verdict, error) {
+	if h.yieldsToRestore(j) {
+		return nil, errNoVerdict
+	}
 	inline := h.company.inline(j.from, h.open.opened)
 	dirtyPages := max(firstPages, inline/pages.Size)
 	if j.size() <= inline && j.fullness != brimful && h.disksHold(h.inUse()+uint32(dirtyPages)) {
@@ -225,6 +228,8 @@ func (h *head) diskTaken(t *trial) bool {
 // runTried takes a program that has been on trial a step towards its verdict.
 func (h *head) runTried(j *job, env programs.Env) (*wire.Verdict, error) {
 	switch tried := j.tried; {
+	case h.yieldsToRestore(j):
+		return nil, errNoVerdict
 	case tried.memoryTaken: // which passes, so the lead stays
 		h.refuse(ration.ErrBusy, j)
 		return nil, errNoVerdict
