@@ -66,3 +66,28 @@ A new process knows no leader, and still takes the extra round trip if it has mi
 
 A trace of `hammer` on a saturated machine showed a few reads that waited 1.5 s on a link with no loss. The leader's answers wait for its replica, each on a goroutine, and a newer answer replaces an older one in the send queue.
 We infer that an older one came second, and replaced the newer. The device then waited out its pause before asking again. The queue now keeps the one with the later deadline (`1898f06`).
+
+## Behind a large write
+
+Sixty members watched a strand through two relays of 16 Mbit/s, and one posted a photo of 2 MB. Every default read then failed with `catching_up`, whatever it read, since each replica needed half a minute for the photo.
+
+| Option | Why not, or why |
+|---|---|
+| Read remotely | The next stale read would go back behind the answer |
+| Do as [a transaction from behind](remote-transactions.md) does: run on a voter, and show the answer if the old replica agrees | It is one line. But the rows cross the link that is full, and a chat's last twenty messages include the photo |
+| The same for each statement, with digests | A later statement that differs ends the voter's session, and a read-only transaction would fail where it now only waits |
+| **Run a whole read on the old replica, and have a voter replay its record** | One call with no rows, which voters of earlier releases take too. It serves only reads that show nothing before their end, so `View` and `BEGIN READONLY` still wait |
+
+The check races the ordinary wait, so no read fails later than it did. A read waits 0.4 s first, where a transaction waits a round trip: otherwise a leader whose feeds lag under load would be given every reader's query too.
+Later reads don't wait again while the replica lacks that commit.
+
+Many programs, and our own lab, use a fresh read to wait for the replica. So a read of no table, or one that asks for `strand_position()`, still waits. Three of the lab's needed the second.
+
+The sixty each counted their own payments, at once, three times at intervals of 3 s. In the worst of three runs on three shared cores (`3ca018e1`):
+
+| | Median | Slowest | Failed |
+|---|--:|--:|--:|
+| The first read | 0.47 s | 0.50 s | 0 |
+| The next two | 0.11 s | 0.15 s | 0 |
+
+A read whose answer has changed still waits for the photo, and so does a live query.

@@ -43,3 +43,29 @@ Plain row ids are given again, as after any `DELETE`, so the example ledgers' `s
 The error of an overtaken restore advised granting the members only `read`. That rejects their queued payments for good, so the advice is gone.
 
 **Tests that changed.** `TestRestorePutsAnExportBackAndKeepsTheMembers` demanded the export's counter, and now the next id above the undone one. The lab's `restore` fault ignored every repeat of an undone payment. It now takes `undone` for an answer, and objects to a success after the restore.
+
+## Comparing beside the payments
+
+On a busy strand the first attempt is always overtaken, and the second compared every row again while other writes were kept out: 9 s at 317 MB, and 32 s at 1 GB.
+
+| Option | Why not, or why |
+|---|---|
+| Have the leader note the rows that change, as it does for a new index | That is state in the leader, which a change of leader loses, and a new message |
+| Take them from the history | Most strands keep none |
+| Compare the two snapshots' pages | It still reads the whole strand, twice |
+| **Compare the pages' digests, which the store has, and look only at the rows of those that differ** | Nothing changes on the wire. The copy is brought up to date page by page, so the comparison itself is the old one, with one more condition |
+
+Two kinds of change leave a row's leaf as it was. SQLite overwrites a value of the same size in its overflow pages, so the first attempt notes which leaf each of those belongs to. And a freed leaf can come back in another table with the same bytes, so each table's interior pages are walked too.
+
+| One row in 10,000 put back, beside ten payments a second | Takes | Longest gap in payments |
+|---|--:|--:|
+| 317 MB, before | 27 s of processor time | 9 s |
+| 317 MB, with digests (`7b4def39`) | 32 s | 1.1 s |
+| 200 MB, and payments wait for up to 2 s where they were refused | 20 s | 0.3 s |
+| 2 GB, the same | 206 s, in 320 MB | 0.5 s |
+
+These are single runs on shared cores, and the first row's were others. Most of the 1.1 s was the pause before a refused payment was sent again. In `strandlab sizes` at 200 MB, 31 payments were refused before that second change, and none after it, with a p99 of 71 ms.
+
+**What still goes by the size.** A table without row ids is compared whole if any of it differs or has changed. All is copied again if the schema changes meanwhile, if the restore takes back a change of it, or if under 128 MiB of disk would be left for the commit.
+
+**The limit of 32 MiB stays.** Sending the rows ahead in a private table would move it only to the limits of one log entry, which [large migrations](large-migrations.md) must lift first.

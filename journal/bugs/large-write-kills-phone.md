@@ -12,4 +12,6 @@ What all members stage at once is now bounded too, at 128 MiB. A further write o
 
 **Cost.** Such a device fetches the write's bytes a second time, and on a metered network that copy pauses like any other. The start of each fed delta is decompressed twice. Voters have [a fix of their own](large-write-kills-voter.md).
 
-**Test.** `TestAPhoneCopiesThePagesOfAWriteThatItsMemoryMightNotHold` in `node`, and `TestWhatIsStagedTogetherIsBounded` in `sequencer`.
+**Later.** It [decodes such an entry straight to its disk](../wide-commits.md), and copies only if that has no room.
+
+**Test.** `TestAPhoneTakesAWideWriteAsItsChangeAndKeepsNoneOfItInMemory` in `node`, and `TestWhatIsStagedTogetherIsBounded` in `sequencer`.
