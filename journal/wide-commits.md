@@ -17,7 +17,7 @@ Voters have since learned to [decode such an entry straight to the disk](bugs/la
 |---|--:|--:|--:|
 | Delete the oldest 10,000 payments | 0.19 MB | 0.11 | 0.2 |
 | The next 30,000 | 0.92 | 0.70 | 79 |
-| Change a bit in 660,000 | 1.35 | 1.34 | |
+| Set a bit in 660,000 | 1.35 | 1.34 | |
 | The member's peak memory after those | 137 MB | 146 | |
 
 Each is one run. Payments waited up to 2.1 s, for the second run of the statement.
