@@ -726,7 +726,7 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | Change | Verdict |
 |---|---|
 | In `TestAConflictThatMixedReleasesWouldRepeatAsksForAnUpgrade`, a conflict between levels at a statement that both answer alike must now be `upgrade_required`, where it was `conflict`. Two cases between levels 3 and 4 are new | Not yet read |
-| The forger in confined_leaks_test.go gives each request the form of its kind, so that none is refused for its form before the check under test | Not yet read |
+| The forger in confined_leaks_test.go, like the senders in tenure_test.go and `TestNoTransactionEndsALeadersTenure`, gives each request the form of its kind, so that none is refused for its form before the check under test | Not yet read |
 
 ### Old devices and forgettings
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 )
@@ -16,7 +17,7 @@ func TestAnOrderedRepeatWithNoRunLeavesOthersAlone(t *testing.T) {
 			run(t, 3, 1, func(c *cluster) {
 				payer, other, id := c.devices[3], c.join("read"), c.devices[0].strand().ID()
 				send := func(m *wire.Submit) {
-					m.Incarnation, m.JoinedAt = 77, other.strand().Status().Position
+					m.Incarnation, m.JoinedAt, m.Form = 77, other.strand().Status().Position, uint32(level.Latest.Form(m.Kind()))
 					e := wire.Marshal(&wire.Envelope{Strand: id[:], Body: &wire.Envelope_Submit{Submit: m}})
 					for _, d := range c.devices[:3] {
 						d.node.Receive(other.id, link.Urgent, append([]byte(nil), e...))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
@@ -229,6 +230,7 @@ func TestNoTransactionEndsALeadersTenure(t *testing.T) {
 				}
 				m.Transactions = append(m.Transactions, tx)
 			}
+			m.Form = uint32(level.Latest.Form(m.Kind()))
 			c.send(senders[pick(len(senders))], 1, m)
 			time.Sleep(time.Millisecond)
 		}
