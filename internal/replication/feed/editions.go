@@ -14,7 +14,7 @@ import (
 const (
 	// editionCommits is how many an edition aims to gather. More would merge little better, and a reader that
 	// returns would need a second round trip to fetch them.
-	editionCommits = 160
+	editionCommits = 64
 	// minLeap is the fewest entries that are worth the work of merging.
 	minLeap = 8
 	// keptLeaps lets a subscriber miss a few slots, and still be sent leaps.

@@ -486,7 +486,7 @@ func (f *Follower) nextCheck() time.Time {
 // choose picks a source: the best, or after a failure the next in turn. It returns the one to subscribe to, if any.
 func (f *Follower) choose(failed bool) ids.Device {
 	sources := f.Sources(failed)
-	if i := slices.Index(sources, f.Leader()); i > 0 {
+	if i := slices.Index(sources, f.Leader()); i > 0 && f.Replica.Watched() {
 		sources[0], sources[i] = sources[i], sources[0]
 	}
 	f.mu.Lock()
