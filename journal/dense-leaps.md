@@ -71,3 +71,67 @@ Other tables gain less: 21% without row ids, 31% for JSON documents, 32% for upd
 Taking the branch on each bit out of the coder gained about a tenth of its decoding. The coder is now under a third of that, and the rest is taking cells apart and building pages.
 
 A device's log holds its leaps, and an earlier program would take a dense one for damage. So the folder's format is now 4.
+
+## What it gains, and costs
+
+A throwaway switch chose the form of one build's leaps, and the two took turns. Each cell has seeds 1, 3 and 4. Seed 1 had a warm-up of 25 s, and other work beside it. Every audit was clean.
+
+| For each payment | Plain | Dense (0beaa794) |
+|---|---|---|
+| A commit in a leap, bytes | 128 | 80 |
+| Feeds, kB | 4.71; 4.97; 4.96 | **3.43; 3.54; 3.71** |
+| Catching up | 0.36; 0.30; 0.26 | 0.23; 0.56; 0.43 |
+| All at the relays | 9.16; 9.33; 9.33 | **7.65; 8.11; 8.25** |
+| Packets | 21.8; 21.7; 22.3 | 20.7; 21.0; 21.3 |
+| Hosts' ms | 2.87; 2.86; 2.87 | 2.78; 2.98; 2.70 |
+| Devices' ms | 4.25; 4.59; 4.43 | 4.23; 4.94; 4.44 |
+
+Catching up is a few devices that stay awake in a busy strand, a megabyte or two each. We suspected that leaps were failing to decode. But seed 4 then gave 0.19 kB, and 7.64 in all, with nothing in any log.
+
+**Both targets are still missed.** By arithmetic a slice's leaps fall from about 6 kB to 3.5, and a payment from 12.0 to a little over 9. That has not been run. Hosts spend on the encoding about what they save in packets.
+
+These are one run each, in small forms:
+
+| | Plain | Dense |
+|---|---|---|
+| `storm`, with 20 members who pay 150 a second and read nothing: relays' Mbit/s before it | 2.97 | 2.00 |
+| Its devices' cores; its hosts' | 0.124; 0.32 | **0.141**; 0.33 |
+| Its busy strand's p99 in the storm, against before | 1.15 | 1.14 |
+| What its 40 phones had fetched in 15 s, MB. They first doze for a random 10 to 20 s | 53 | 49 |
+| `cold`: the median of 40, ms. Every wait in the first part of the plain run was long, for a cause that we didn't find | 286 | 163 |
+| The slowest of its far-behind phones | 411 | 410 |
+| `hammer`, against an earlier build: p99; the payee sees it, p99 | 108.6; 2.3 | 109.5; 3.8 |
+
+So a device that does little but follow a busy strand spends about a seventh more of its processor, for a third fewer bytes. `hammer`'s payee watches, and gets the same 296 bytes.
+
+## The hosts' time in feeds
+
+In a profile of a host at full size, sources took 8.7% of its time: 1.8 for leaps, 1.1 for deflating runs, and about 3 for walking subscribers. The mesh's writer took 17%, with no function of ours over half a percent.
+
+| Change (2b11e85e) | By itself |
+|---|---|
+| A source looks a subscriber up in the roster when it has a message for it, or the roster has changed, and not at every step | 1.2% of a host's profile became 0.3% |
+| It asks for a subscriber's path only once the network has given its messages up, or after 10 s of silence | Unread copies hold their acknowledgements, so most messages had taken the mesh's lock. That was 0.6% of the full-size profile, and 15% of its waiting for locks. It no longer shows in the small one |
+
+**Feeding every copy from the leader** was tried, and reverted ("Try feeding every copy from the leader, in larger editions"). One voter then encodes each span, and the followers need no prompt news of commits.
+
+| Seeds 3 and 4 | Spread over the voters | From the leader |
+|---|---|---|
+| Hosts' ms a payment | 2.98; 2.70 | 2.81; 2.57 |
+| Between voters, kB | 1.43; 1.53 | 1.42; 1.32 |
+| Packets that hosts sent a second, with seed 3 | 3,108 | 2,903 |
+| The busiest host's cores, with seed 3 | 0.273 | 0.293 |
+
+That is about 5%, which is also how much two runs of one build differ. It would give a strand one uplink in place of three, put the busiest strand's feed beside its sequencer, and leave no copy current when a leader is cut off.
+It is worth trying in a slice for small strands alone. With editions of 160 commits as well, one run had 3.46 kB of feeds, which is within the others' range, and a returning reader's gap would then pass a session's first window.
+
+## What is left
+
+| | By arithmetic |
+|---|---|
+| Keep leaps for devices that wake. They take runs at 143 bytes a commit, or the log at about 190 | The largest real saving, of about 5 kB a payment. No short run shows it, since sleepers come to their checks only after ten minutes. It needs about 70 MB on a host, and a stream of the log that can resume within a leap |
+| A page of keys says its one insertion's place three times over | 5 bytes of each commit |
+| Watchers' acknowledgements could wait while commits keep coming | 0.1 kB, and under one packet |
+| Watchers could be fed every 32 ms in a busy strand | 0.3 kB, for 14 ms more until a payee sees its money |
+
+At full size, catching up was another 4.6 kB a payment in a steady phase. It did not grow with the ledgers, and fell when the load doubled. We take it for the scenario's gigabytes of random messages, which sleepers lack, but didn't trace it.
