@@ -24,6 +24,15 @@ Each figure is one run on the virtual clock, with the same first choice for ever
 | And back off in one, and [the long unanswered yield](../admission.md#a-stall) | 0.50, 0.51, 0.47, 0.53, 0.47, 0.46 | 0.96, 0.99, 0.91, 0.99, 0.98, 0.95 | All 1 |
 | That, but voters may not move, with a peak of 8 s | 0.54, 0.02, 0.03 | 0.97, 0.00, 0.00 | 1, 0, 0 |
 
+At first a jammed relay was shunned for 5 s. But as a peak begins, voters move about and jam each relay in passing, and one run in nine then had them all at one relay for 4 s while the others stood empty.
+
+| With the same first choice | Share at the peak |
+|---|---|
+| Shunned for 5 s | 0.29 to 0.53 in nine runs |
+| And storage's pings wait in the voters' class | 0.16 to 0.53 in six |
+| **Shunned for 1 s** | 0.50 to 0.53 in six |
+| And storage's pings wait in the voters' class | 0.48 to 0.54 in six, with a slower recovery |
+
 We thought of finding the queue by the session's own round trip, which needs no new frame. But a slow peer lengthens that too, and the relay's word changes nothing where there is no cap.
 
 **What is open.** The last row. Backing off cut the resends to about a tenth of the link, but hosts still admit, through other relays, more than their own can carry. That takes voters who can use fewer relays than their visitors can.

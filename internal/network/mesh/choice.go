@@ -129,7 +129,7 @@ func (c *circuit) rivals(now time.Time) []*relayconn.Conn {
 	relays, _ := c.peer.candidates()
 	relays = slices.DeleteFunc(relays, func(other *relayconn.Conn) bool {
 		other.Retry(now, false) // nothing else may ever find that it is back
-		return other == c.route.relay || other.Down() || other.Outdone(now) || c.Quorum && other.Jammed(now, timing.MinRelayRest)
+		return other == c.route.relay || other.Down() || other.Outdone(now) || c.Quorum && other.Jammed(now, timing.TryElsewhere)
 	})
 	cost := func(other *relayconn.Conn) int {
 		switch {
