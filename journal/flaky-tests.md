@@ -120,3 +120,20 @@ With an absence of 20 s the test failed 1 run of 3 before, and none of 30 after.
 
 `TestWhatARestartFoundOutlastsTheKernelsCache` hung once on a loaded machine. Pebble's `Close` holds its mutex while a failing sync is tried again, and the goroutine that Pebble starts for its tables' statistics had not yet run.
 It then waited for that mutex, and a virtual clock doesn't advance past such a wait. On a real clock the sync gives up and both go on. The store's tests now let that goroutine finish as they open one. We have only that one dump of the stacks, and did not make it happen again.
+
+## A second census, of margins
+
+To see a rare failure in few runs, a throwaway rewriter wrapped each numeric comparison that guards a test's failure, and logged how near it came. Tests then ran in processes of their own, with 1, 4 or 8 threads, about twice as many as there were cores.
+There were 79,000 runs, over three commits. The median test ran 13 times and the slowest once, so this finds a failure of one in a hundred only by luck. It left out the race detector, and nearly all of `tests/relays`.
+
+It found two of the failures above, the stale offer and the stopped clock. The margins found none: most of the close ones are bounds that a count or a timer can't pass. These remain.
+
+| Test | What we saw |
+|---|---|
+| `TestSessionsNeitherReturnToAFitfulRelayNorGatherAtTheNearest` | The nearest relay gained 47 to 83% in 18 runs, against a limit of 90. That suggests one failure in several hundred |
+| `TestADismissedWriteDoesNotVanishFromARead` | On one thread, beside other work, its four spinning readers often make it outlast its minute. With two or more it took at most 10 s. CI gives it four or more |
+| `TestPaydayKeepsItsLightDevicesForAnotherRun` | It fails if `$TMPDIR` is over about 20 characters, since a socket's path then gets too long |
+| `TestALossyRelaySoonCostsPaymentsNothing` | Its [second cause](#a-lossy-relay-moved-the-lead) is still there |
+| `TestSeeds` | 1,103 new seeds of `strandlab sim` broke no promise. The one failure of seed 23 is still not traced |
+
+Each planted bug was caught within 60 seeds, of the 4,000 allowed. The steps `lab`, `pulse`, `faults`, `long_faults`, `upgrade`, `namespaces`, `known_issues`, `clients` and `demo` passed once or twice each on crowded cores, and `browser` four times.
