@@ -213,7 +213,7 @@ func TestLeapsAreDenseOnlyForDevicesThatCanReadThem(t *testing.T) {
 		if dense, _, _ := pay(200); dense == 0 {
 			c.Error("devices of this level were sent no dense leap")
 		}
-		older.install(level.Strict) // and so lacks leaps that the source has already made
+		older.install(level.Strict)
 		if _, plain, dense := pay(700); plain == 0 || dense > 0 {
 			c.Errorf("an older device was sent %d plain leaps, and %d dense", plain, dense)
 		}
