@@ -25,9 +25,15 @@ func TestMain(m *testing.M) {
 }
 
 func strandlab(t *testing.T, line string) (status int, stdout, stderr string) {
+	// A run has a socket in its folder, and [testing.T.TempDir] would spend most of that path's 100 bytes on the test's name.
+	dir, err := os.MkdirTemp("", "") //nolint:usetesting // see above
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	cmd := exec.CommandContext(t.Context(), os.Args[0], strings.Fields(line)...)
 	// These runs embed their nodes, so any executable will do as the product.
-	cmd.Env = append(os.Environ(), asProgram+"=1", "STRANDLINE="+os.Args[0], "TMPDIR="+t.TempDir())
+	cmd.Env = append(os.Environ(), asProgram+"=1", "STRANDLINE="+os.Args[0], "TMPDIR="+dir)
 	var out, log bytes.Buffer
 	cmd.Stdout, cmd.Stderr = &out, &log
 	_ = cmd.Run() // the status says how it went

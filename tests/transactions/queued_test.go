@@ -3,6 +3,7 @@ package transactions_test
 import (
 	"fmt"
 	"iter"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -108,6 +109,9 @@ func TestADismissedWriteDoesNotVanishFromARead(t *testing.T) {
 				r := must(ada.Query(n.Ctx, strandline.SQL(testkit.FirstBalance), strandline.WithQueued()))
 				if r.Rows[0][0].(int64) > 100-before && !r.LacksOwnWrites {
 					t.Errorf("%v is left after %d were spent, stamped %+v", r.Rows, before, r.Stamp)
+				}
+				if runtime.GOMAXPROCS(0) == 1 { // Go would hardly ever read the sockets, since its one thread is never idle
+					time.Sleep(time.Millisecond)
 				}
 			}
 		})
