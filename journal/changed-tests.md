@@ -706,10 +706,22 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 
 | Change | Verdict |
 |---|---|
-| `TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded` is now part of `TestThinRelaysRecoverOnceAPeakHasPassed`, which had the same load, and keeps its demand. The later share must be 0.9, not 0.7, and that at the peak at least 0.3. That the peak fills the relays was inferred from a share of at most 0.6, which sound runs came within 0.02 of. They must now send 80% of their caps, with a share of at most 0.7 | Not yet read |
-| `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` demands 0.9 throughout, where it had 0.8, an expected failure 5 s after the stall, and 0.5 after 20 s. A second of the usual load now follows each measured spell, since the stall caught the last 8% of the one before it | Not yet read |
-| That test's crowd is 250 a second, since 200 is often no longer too many (up to 94% paid within a second). It has 1,728 phones, not 1,200, which that crowd would use up. As before, 80 a second must pay within a second, which is now a share of 0.32 and was 0.4 | Not yet read |
-| The liar in `TestALyingRelayHoldsADeviceUpOnlyBriefly` dropped the phone's packets, while its words bypassed the connection. So it seemed dead at a keepalive, which drew four pings and could free the phone early. It now answers pings, and drops what is for the host. The limits are unchanged | Not yet read |
+| `TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded` is now part of `TestThinRelaysRecoverOnceAPeakHasPassed`, which had the same load, and keeps its demand. The later share must be 0.9, not 0.7, and that at the peak at least 0.3. That the peak fills the relays was inferred from a share of at most 0.6, which sound runs came within 0.02 of. They must now send 80% of their caps, with a share of at most 0.7 | Stricter on recovery, with the same load and the same spells. The ceiling of 0.7 is looser, but it only showed that the peak was too large, which the relays' bytes now show directly (91 to 92%). CI makes one trial of the peak, where it made two. Both old forms pass 3 runs of 3, with 0.48 to 0.50 at the peak and 1.00 after it |
+| `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` demands 0.9 throughout, where it had 0.8, an expected failure 5 s after the stall, and 0.5 after 20 s. A second of the usual load now follows each measured spell, since the stall caught the last 8% of the one before it | Stricter. The added second also lets the hosts rest before the stall, but the old form has no need of that: in 3 runs it gave 1.00 at 5 s and at 20 s. It gave 0.91 to 0.92 after the restart, which bears out the 8%, and failed only because its expected fault is gone |
+| That test's crowd is 250 a second, since 200 is often no longer too many (up to 94% paid within a second). It has 1,728 phones, not 1,200, which that crowd would use up. As before, 80 a second must pay within a second, which is now a share of 0.32 and was 0.4 | As strict: the same 80 a second must get through a larger crowd, and more phones hold the crowd back less. The share fell just after a run had given 0.38, but the product was fixed in the same commit, and the old form now gives 0.75, 0.83 and 0.88, close to its own ceiling of 0.9. The new one gave 0.66 and 0.70 in the two runs that were read |
+| The liar in `TestALyingRelayHoldsADeviceUpOnlyBriefly` dropped the phone's packets, while its words bypassed the connection. So it seemed dead at a keepalive, which drew four pings and could free the phone early. It now answers pings, and drops what is for the host. The limits are unchanged | Stricter on time, since no keepalive frees the phone. The count of packets is spared four pings, which were not the hold's. Either form passes 200 runs of 200. With the fix to `search.go` undone the new one fails 1 of 200, so **it guards that fix only weakly,** as the old one did |
+| The host in the relay's gate tests no longer takes a request for credit for a caller | As strict. That frame is new, and carries no visit |
+
+### The tests that failed by chance
+
+| Change | Verdict |
+|---|---|
+| The store's tests sleep for a nanosecond after they open one, so that on a virtual clock Pebble's start has finished | As strict. No fault or check changed. They no longer race Pebble's start against a failing `Close`, which by reading hangs only on a virtual clock |
+| CI prints its reasons for failing last, and the browser's budgets give their figures when they fail | As strict. A step that did not run still fails the run, and the budgets are the same |
+| The courier's `slow_link.txt` and `busy.txt` gained stories | Stricter. No earlier line changed |
+| On one thread, the readers of `TestADismissedWriteDoesNotVanishFromARead` pause for a millisecond after each read. They had starved the sockets, and it ran out of time in 2 runs of 2. With more threads it is unchanged. Taking the snapshot before the outbox was planted: it fails 5 runs of 18 on four threads, and none of 3 on one | Not yet read |
+| The tests of `strandlab` give it a shorter `TMPDIR`, with no test's name in it | Not yet read |
+
 ### Large strands
 
 | Change | Verdict |
@@ -719,7 +731,7 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | The known issue `operator/search-index-refuses-a-large-delete` no longer shows, and is deleted. `TestManyRowsLeaveASearchIndexByOneMergeAndLeaveNoWord` demands the merge on a smaller index, with no limit of time | Not yet read |
 | The reads by which `payday`, `tallyfield` and `sizes` wait for a replica now ask for `strand_position()`, since an unchanged answer no longer waits | Not yet read |
 | The folder's format is now 4. `TestFlippedVersionIsDamageNotALaterFormat` flips that digit, where it flipped 3, and the store's test of a later format writes 5, where it wrote 4. Both demand the same | Not yet read |
-| `TestAQueuedWriteWaitsForAnAbsentVoterThatCanLeadIt` has a second case, in which the voter is away for 20 s. The first, of 3 s, is as it was | Not yet read |
+| `TestAQueuedWriteWaitsForAnAbsentVoterThatCanLeadIt` has a second case, in which the voter is away for 20 s. The first, of 3 s, is as it was | Stricter |
 
 ### Level 4's form
 
@@ -738,4 +750,3 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | `TestAWindowAnswersAsSQLiteDoes` has a computed column in its view | So the same seed draws other statements | Not yet read |
 | `TestARemovedLeaderCannotForgeTheVerdictOfAWriteThatWentAhead` has a second case, with a phone that stays awake | The rule for verdicts after a sleep covers the first too, and so hid the plant `unvouched-verdict`. In the first, the sleeping phone's messages are now lost from before the removal | Not yet read |
 | `TestOnlyASavedSwapCounts` plays an earlier relay with the request 255, and not 3 | 3 is now a gated put | Not yet read |
-| The store's tests sleep for a nanosecond after they open one, so that on a virtual clock Pebble's start has finished | Not yet read |

@@ -130,10 +130,24 @@ It found two of the failures above, the stale offer and the stopped clock. The m
 
 | Test | What we saw |
 |---|---|
-| `TestSessionsNeitherReturnToAFitfulRelayNorGatherAtTheNearest` | The nearest relay gained 47 to 83% in 18 runs, against a limit of 90. That suggests one failure in several hundred |
-| `TestADismissedWriteDoesNotVanishFromARead` | On one thread, beside other work, its four spinning readers often make it outlast its minute. With two or more it took at most 10 s. CI gives it four or more |
-| `TestPaydayKeepsItsLightDevicesForAnotherRun` | It fails if `$TMPDIR` is over about 20 characters, since a socket's path then gets too long |
+| `TestSessionsNeitherReturnToAFitfulRelayNorGatherAtTheNearest` | The nearest relay gained 47 to 83% in 18 runs, against a limit of 90. [The cause](#why-the-nearest-relay-gains-two-thirds) is known, and not fixed |
+| `TestADismissedWriteDoesNotVanishFromARead` | On one thread, beside other work, its four spinning readers often made it outlast its minute. They now pause there, and it takes about a second |
+| `TestPaydayKeepsItsLightDevicesForAnotherRun` | It failed if `$TMPDIR` was over about 20 characters, since a socket's path then got too long. The test's name is now out of that path, and 50 pass |
 | `TestALossyRelaySoonCostsPaymentsNothing` | Its [second cause](#a-lossy-relay-moved-the-lead) is still there |
 | `TestSeeds` | 1,103 new seeds of `strandlab sim` broke no promise. The one failure of seed 23 is still not traced |
 
 Each planted bug was caught within 60 seeds, of the 4,000 allowed. The steps `lab`, `pulse`, `faults`, `long_faults`, `upgrade`, `namespaces`, `known_issues`, `clients` and `demo` passed once or twice each on crowded cores, and `browser` four times.
+
+## Why the nearest relay gains two thirds
+
+A displaced session should go to the next relay in its device's own order, which is the nearest of the three for a third of them. Twelve runs, with 423 displaced phones, printed each one's order.
+
+| The nearest relay's place among its rivals | Phones | Went there |
+|---|---|---|
+| First | 148 | 148 |
+| Second | 140 | 117 |
+| Third | 135 | 0 |
+
+We guessed that a far relay lost for the time that it took to open. A trace of the rounds showed none that lost. The second round may leave 100 ms after the first, and then only its echo counts. A far relay's takes 120 ms, and the nearest's 60.
+So whoever has the nearest first or second goes there, at most two thirds on average, and the order comes from random keys. With 28 to 45 phones displaced, over 90% is then about one run in 2,000 (computed as a binomial, not seen).
+The limit of 90% was set as if the share were a little over half. The fix belongs in the product: a round should wait for as long as an echo could still win. That changes when sessions move, and has not been tried.
