@@ -177,6 +177,14 @@ Each figure is one crowd of 200 a second, and the share of it that paid within a
 The price is that a leader which dies while it is said to be busy is missed up to 2 s later by the devices that had been told so. Others insist as before. That was not measured.
 The hosts now carry nearly twice the usual load, so the test's crowd is 250 a second. At 300 it ran out of phones, which made the share seem larger.
 
+### What reading these rules found
+
+A second reader found no lost write and no wrong answer: none of the rules touches a send or a verdict. Only the first of these was run.
+
+- In a transcript with a leader that is said to be busy and never answers, the first insistent probe leaves at 2.275 s. It left at 0.4 s. That leaves an election 1.7 s of the payment's four.
+- A jam is told to a device, and not to a pair. So one strand whose own frames queue at a capped relay makes that host's other voters leave it too, or back off there. A relay that lies can do the same, but could as well drop their packets.
+- A relay remembers a host's silence until the next ask, however late that is. Visitors are then told for a second that it is slow, though it may have died since it spoke.
+
 ## What it replaced
 
 The relay's turnstile, the word that a host is swamped, and the courier's longer search at a crowded relay.

@@ -151,3 +151,22 @@ A displaced session should go to the next relay in its device's own order, which
 We guessed that a far relay lost for the time that it took to open. A trace of the rounds showed none that lost. The second round may leave 100 ms after the first, and then only its echo counts. A far relay's takes 120 ms, and the nearest's 60.
 So whoever has the nearest first or second goes there, at most two thirds on average, and the order comes from random keys. With 28 to 45 phones displaced, over 90% is then about one run in 2,000 (computed as a binomial, not seen).
 The limit of 90% was set as if the share were a little over half. The fix belongs in the product: a round should wait for as long as an echo could still win. That changes when sessions move, and has not been tried.
+
+## What a second reader found
+
+**The rounds that follow dried-up work can empty the reserve.** Each lull now takes up to four rounds from it, where it took one, and it gains one every 2 s. Unlike a mild doubt, they ignore the part that is kept for a severe one.
+In the package's model, ten minutes of bursts were followed by a leader 400 ms slower, with two commits a second and devices waiting. Each row is five seeds.
+
+| Bursts | Rounds in reserve, before and now | Seconds until the lead moves, before and now |
+|---|---|---|
+| 400 a second for 0.5 s, every 2 s | 127, 1 | 2, **24** |
+| 1,000 a second for 0.1 s, every 2 s | 128, 1 | 1.5 to 2, **21.5 to 23.5** |
+| 100 a second for 1 s, every 3 s | 128, 27 | 2, 2 |
+| 400 a second for 0.5 s, every 5 s | 128, 62 | 2, 2 |
+
+The fix is to take the further rounds only while over half of the reserve is left. It changes when voters ping, so it waits for a whole run of the network's tests. `TestBurstsOfWorkLeaveRoundsForALeaderThatSlows` expects the fault.
+
+**A stall as work ends can now cost an election.** A leader that stalls for up to 1 s shows no severe gain in 20 seeds. One of 1.5 s does in 7, and one of 2 s in all, much as before. But a follower now acts on that without an append, for as long as it watches the leader. No such election was run.
+
+**What held,** by reading. A trickle of verdicts draws at most one probe for each voter in 1.5 s, and those count among a visit's 16 messages, so the bound on its packets stands. They also go to busy voters, and for queued writes.
+A lone payment on a path of 700 ms sent the same probes as before. The further rounds, the challenges and `offerToMoreMemory` all end by themselves within seconds, so an idle strand stays silent.

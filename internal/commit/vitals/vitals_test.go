@@ -467,3 +467,22 @@ func TestALeaderThatSlowsDuringALullIsFoundOut(t *testing.T) {
 		}
 	}
 }
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/flaky-tests.md.
+func TestBurstsOfWorkLeaveRoundsForALeaderThatSlows(t *testing.T) {
+	w := newWorld(3, 1)
+	for range 150 {
+		w.commit(400, 500*ms)
+		w.sleep(1500 * ms)
+	}
+	w.nodes[0].ailment = delayed(400 * ms)
+	for range 10 {
+		for _, n := range w.nodes {
+			n.panel.Awaited(w.now, deviceAt(0))
+		}
+		w.commit(2, 500*ms)
+	}
+	if w.moves > 0 {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	}
+}
