@@ -198,11 +198,12 @@ func TestLeapsAreDenseOnlyForDevicesThatCanReadThem(t *testing.T) {
 			}
 			return oneWay, false
 		})
+		pause := 20 * time.Millisecond
 		pay := func(count int) (dense, plainToOlder, denseToOlder int) {
 			for range count {
 				admin.mustExec(increment)
 				commits++
-				time.Sleep(20 * time.Millisecond)
+				time.Sleep(pause)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -220,6 +221,16 @@ func TestLeapsAreDenseOnlyForDevicesThatCanReadThem(t *testing.T) {
 		older.stop()
 		if dense, _, _ := pay(1000); dense == 0 {
 			c.Error("leaps stayed plain once it had gone")
+		}
+		// It returns with a copy at which a kept dense leap begins. So busy a strand has editions even for one that has just started.
+		pause /= 4
+		older.install(level.Ledger)
+		pay(600)
+		older.stop()
+		pay(250)
+		older.install(level.Strict)
+		if _, _, dense := pay(100); dense > 0 {
+			c.Errorf("an older device that came back was sent %d dense leaps", dense)
 		}
 		phone.wantCount(strand.Fresh, commits)
 	})
