@@ -75,7 +75,7 @@ func (n *Node) stuckFindings(found []Finding) []Finding {
 	return convert(slices.DeleteFunc(n.node().Host().StuckGuests(), func(name string) bool { return stopped[name] }), func(name string) Finding {
 		return Finding{
 			Strand: name, Severity: Warning, Summary: "The strand needs another of the pool's hosts, and none can take it.",
-			Advice: "Have the pool's keeper add a host. The others are in trouble, full or draining, have barred it, or are kept out by its admin.",
+			Advice: "Have the pool's keeper add a host. The others need an upgrade, are in trouble, full or draining, have barred it, or are kept out by its admin.",
 		}
 	})
 }

@@ -730,15 +730,15 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | `TestALargeProgramIsStoredInPartsAndSentWholeOrNotAtAll` gets the whole program by its id, where it took it from the list | Not yet read |
 | The known issue `operator/search-index-refuses-a-large-delete` no longer shows, and is deleted. `TestManyRowsLeaveASearchIndexByOneMergeAndLeaveNoWord` demands the merge on a smaller index, with no limit of time | Not yet read |
 | The reads by which `payday`, `tallyfield` and `sizes` wait for a replica now ask for `strand_position()`, since an unchanged answer no longer waits | Not yet read |
-| The folder's format is now 4. `TestFlippedVersionIsDamageNotALaterFormat` flips that digit, where it flipped 3, and the store's test of a later format writes 5, where it wrote 4. Both demand the same | Not yet read |
+| The folder's format is now 4. `TestFlippedVersionIsDamageNotALaterFormat` flips that digit, where it flipped 3, and the store's test of a later format writes 5, where it wrote 4. Both demand the same | As strict. The first fails if no file has the line, and 5 is the next format, as 4 was |
 | `TestAQueuedWriteWaitsForAnAbsentVoterThatCanLeadIt` has a second case, in which the voter is away for 20 s. The first, of 3 s, is as it was | Stricter |
 
 ### Level 4's form
 
 | Change | Verdict |
 |---|---|
-| In `TestAConflictThatMixedReleasesWouldRepeatAsksForAnUpgrade`, a conflict between levels at a statement that both answer alike must now be `upgrade_required`, where it was `conflict`. Two cases between levels 3 and 4 are new | Not yet read |
-| The forger in confined_leaks_test.go, like the senders in tenure_test.go and `TestNoTransactionEndsALeadersTenure`, gives each request the form of its kind, so that none is refused for its form before the check under test | Not yet read |
+| In `TestAConflictThatMixedReleasesWouldRepeatAsksForAnUpgrade`, a conflict between levels at a statement that both answer alike must now be `upgrade_required`, where it was `conflict`. Two cases between levels 3 and 4 are new | As strict, for a rule that has changed on purpose. Each case still demands one code and a free key, and the case within one level still demands `conflict` |
+| The forger in confined_leaks_test.go, like the senders in tenure_test.go and `TestNoTransactionEndsALeadersTenure`, gives each request the form of its kind, so that none is refused for its form before the check under test | As strict, and needed. The other hand-made submissions are plain, or carry an operation, so they reach what they did |
 
 ### Old devices and forgettings
 

@@ -135,3 +135,15 @@ It is worth trying in a slice for small strands alone. With editions of 160 comm
 | Watchers could be fed every 32 ms in a busy strand | 0.3 kB, for 14 ms more until a payee sees its money |
 
 At full size, catching up was another 4.6 kB a payment in a steady phase. It did not grow with the ledgers, and fell when the load doubled. We take it for the scenario's gigabytes of random messages, which sleepers lack, but didn't trace it.
+
+## A second reading
+
+A model that wrote none of this tried to break it, and found no fault in the product.
+
+- The encoder checks each page with its own writing coder, which doesn't prove that a reader agrees. So 4,500 deltas of random SQL were made dense and decoded: extreme integers, hex of any length, overflowing cells, rows of 151 columns, deletions and new indexes. All came back whole, and none was refused. The decoder was fuzzed for 1.5 million inputs.
+- A dense delta gives its pages out of order, but has too few for the path that streams them to the disk.
+- A cached message can't bring a dense leap to an older device, since each index begins only one leap.
+- A feed's step no longer checks the roster for every subscriber, but still does before each message, and for all when the roster changes.
+- On real processes, an upgraded host fed a copy of each release through 7,683 commits, a kill and a grant of storage, and all agreed. That run didn't record which leaps were dense. a54737ec refused the raised folder in one clear line, and changed no file.
+
+**One test was too weak.** `TestLeapsAreDenseOnlyForDevicesThatCanReadThem` passed without the check of each subscriber's level. A device that has just started counts as lately read, and takes editions only in a strand with about 100 commits a second. The test now has such a spell, and fails without the check.

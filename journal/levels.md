@@ -119,6 +119,21 @@ Level 3's other exceptions stay, since no form reaches them. They guard leaps be
 **Running every self-contained libSQL pipeline as one request was dropped, by reading.** A chain of `BEGIN`, statements and `COMMIT` goes as a plain one-shot, which is in the core. As a request it would be refused between levels, so a libSQL client could not pay during an upgrade.
 Its program would also differ from the one that an earlier release stored under its key, so a repeat would be `invalid`. And a remote run continues an open transaction, so it isn't self-contained.
 
+### A second reading
+
+A model that wrote none of it ran a54737ec and this release as real processes, with each as the storage for the other.
+
+| Tried | Found |
+|---|---|
+| A commit whose verdict is lost while the strand rises | The resent copy is refused, and the caller gets `unknown_outcome`, which the outbox settles. `TestARefusalForItsFormIsNoVerdictOnACommitThatWasInFlight` is new |
+| `migrate` with nothing to apply, and libSQL's lone writes and batches, with and without a key | All go on |
+| A keyed libSQL request of one write and one query | Refused. The manual spoke only of several writes |
+| A transaction or batch that only reads, on a device with no copy | Refused, since it runs by remote steps. The changelog said that reads go on. At `/remote/` the batch does |
+| A repeat under a key | Its message allows for an earlier attempt, but the manual said that nothing was committed |
+| A pool of four hosts, two of them upgraded, when one is killed | It repairs the strands that it may. One that has risen waits for an upgraded spare, by rule 5, but `doctor` gave every reason except that |
+
+The manual and that advice were corrected. No caller changes a list that it has given to `SetCircle`, though a pool's search appends to one.
+
 ## Tests that were changed or deleted
 
 | Test | What and why |

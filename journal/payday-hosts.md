@@ -96,3 +96,12 @@ A strand's changed pages are now compacted once 512 other strands have been used
 - **Expanding a page only when it is read.** A page that can't be lent counts as a read of the disk, and takes its task off the loop. Not built.
 - **Counting connections at their true size.** One is resident at 528 kB and counted at 960, so 880 would fit, and a third fewer schemas would be loaded. That is 2% of the time for 180 MB, and Tallyfield's hosts are over their memory already. Not done.
 - **Lingering less.** A checkpoint costs more than the payment, on three hosts.
+
+## A second reading
+
+A model that wrote none of this found no fault in it.
+
+- The short tests of replication, the sequencer, the node, the simulator and the Go package passed again with every strand compacted at each chance. Only the replica parks snapshots, and it retains each before a read.
+- By reading: findings hold nothing of a member or of rows. A confined member's panes are not among them. They are shared under the same name as a resting connection and its compiled statements already were.
+- By reading: only the leader fills pages of keys and inserts sessions. The others take its pages, so releases can't disagree.
+- By reading: a walk that is late, or a list that is a few seconds old, marks no fellow absent by itself, since a probe must agree. On a saturated host the answer may time out, and a strand that it lacks is then found only by sampling. That was not measured.
