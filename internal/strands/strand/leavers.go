@@ -23,7 +23,8 @@ func (s *steward) finishRemovals(ctx context.Context) error {
 	if !state.Usable() || !s.mayFinishRemovals(state) {
 		return nil
 	}
-	receipt, err := s.submitter.Submit(ctx, Request{Op: roster.Remove(state.Roster.Leaving()[0]), Harmless: true})
+	op := roster.KeepingKeys(roster.Remove(state.Roster.Leaving()[0])) // they have ended, and a revocation fails for one that was used
+	receipt, err := s.submitter.Submit(ctx, Request{Op: op, Harmless: true})
 	if err != nil {
 		return err
 	}

@@ -206,8 +206,8 @@ func (c *change) revoke(id string) error {
 			}
 		}
 		return c.close(id, stateCancelled)
-	} else if key, maker := c.FindKey(id); key != nil { // second, since a key's maker chooses its id
-		return c.revokeKey(id, maker)
+	} else if key, maker := c.FindKey(id); key != nil {
+		return c.revokeKey(key, maker)
 	}
 	switch state, _, err := c.fate(id); {
 	case err != nil:

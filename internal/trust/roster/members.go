@@ -269,9 +269,11 @@ func (c *change) remove(who string, keepsKeys bool) (result []byte, err error) {
 		return nil, err
 	}
 	if keepsKeys && !t.Device.IsZero() {
-		result, err = encodeLeft(c.Devices.Get(t.Device))
+		result, err = c.encodeLeft(c.Devices.Get(t.Device))
+	} else if next, replaced := c.successor(c.Devices.Get(t.Device)); replaced {
+		err = c.errReplaced(t.Device, next)
 	} else {
-		err = cmp.Or(c.notReplaced(c.Devices.Get(t.Device), ""), c.endKeysOf(t))
+		err = c.endKeysOf(t)
 	}
 	if err := cmp.Or(err, c.release(t)); err != nil || c.gone(t) {
 		return result, err

@@ -65,8 +65,8 @@ func (r *Roster) FindKey(id string) (key *PersonalKey, maker Device) {
 
 // Opens reports whether a key's public half may replace a device.
 func (d Device) Opens(strand ids.Strand, key ed25519.PublicKey) bool {
-	check := invite.PersonalCheck(strand, d.ID, key)
-	return slices.ContainsFunc(d.PersonalKeys(), func(k *PersonalKey) bool { return bytes.Equal(k.Check, check) })
+	id, check := invite.PersonalID(strand, invite.IDOf(key)), invite.PersonalCheck(strand, d.ID, key) // its maker may have filed them apart
+	return slices.ContainsFunc(d.PersonalKeys(), func(k *PersonalKey) bool { return k.Id == id && bytes.Equal(k.Check, check) })
 }
 
 // EnrolKey lets a personal key replace the acting device. It ends that device's earlier key of the same scope.
@@ -82,6 +82,8 @@ func (c *change) enrolKey(m *PersonalKey) error {
 		return errUnknownOp
 	} else if d.Host {
 		return failure.New(failure.Forbidden, "a host has no recovery key: a lost one is replaced by adding another")
+	} else if err := c.keyIsNew(m.Id); err != nil { // a revocation takes either kind of id
+		return err
 	}
 	switch old, maker := c.FindKey(m.Id); {
 	case maker.ID == d.ID && bytes.Equal(old.GetCheck(), m.Check):
@@ -133,24 +135,34 @@ func (c *change) endKeysOf(t Target) error {
 	return c.endKeys(func(d Device, _ *PersonalKey) bool { return t.has(d) })
 }
 
-func (c *change) revokeKey(id string, maker Device) error {
+func (c *change) revokeKey(key *PersonalKey, maker Device) error {
 	if maker.Member != c.member {
 		if err := need(c.holds, caps.Admin, "revoking another member's recovery key"); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(c.notReplaced(maker, id), c.endKeys(func(_ Device, k *PersonalKey) bool { return k.Id == id }))
+	if next, used := ids.DeviceFrom(key.UsedBy); used {
+		return c.errReplaced(maker.ID, next)
+	}
+	return c.endKeys(func(_ Device, k *PersonalKey) bool { return k.Id == key.Id })
 }
 
-// notReplaced fails if a device's key has been used, so that nobody takes a thief who was quicker to have been shut out.
-// An empty id stands for any key.
-func (c *change) notReplaced(d Device, id string) error {
-	for _, k := range d.PersonalKeys() {
-		if next, used := ids.DeviceFrom(k.UsedBy); used && (id == k.Id || id == "" && d.Removed) {
-			return failure.New(failure.InviteUsed, "a recovery key has put the device %s in the place of %s. Unless that is its member's own, remove it, and revoke its keys", next, c.Describe(d.ID))
+// successor returns the device that a key has put in the place of one that is gone or going. A use ends all of a device's keys,
+// so one that has an open key has been back since.
+func (r *Roster) successor(d Device) (next ids.Device, replaced bool) {
+	if (d.Removed || r.IsLeaving(d)) && len(d.OpenKeys()) == 0 {
+		for _, k := range d.PersonalKeys() {
+			if next, used := ids.DeviceFrom(k.UsedBy); used && next != d.ID {
+				return next, true
+			}
 		}
 	}
-	return nil
+	return next, false
+}
+
+// errReplaced keeps anyone from taking a thief who was quicker to have been shut out.
+func (r *Roster) errReplaced(lost, next ids.Device) error {
+	return failure.New(failure.InviteUsed, "a recovery key has put the device %s in the place of %s. Unless that is its member's own, remove it, and revoke its keys", next, r.Describe(lost))
 }
 
 // ErrKeyEnded is for a personal key that a strand has had.
@@ -273,14 +285,13 @@ func LeftBy(result []byte) (left Left) {
 	return left
 }
 
-func encodeLeft(d Device) (result []byte, err error) {
+func (r *Roster) encodeLeft(d Device) (result []byte, err error) {
 	var left Left
-	for _, k := range d.PersonalKeys() {
-		if next, used := ids.DeviceFrom(k.UsedBy); used && d.Removed {
-			left.ReplacedBy = next.String()
-		} else if k.Check != nil {
-			left.RecoveryKeys = append(left.RecoveryKeys, KeyLeft{k.Id, d.ID.String(), time.Unix(k.Made, 0).UTC()})
-		}
+	if next, replaced := r.successor(d); replaced {
+		left.ReplacedBy = next.String()
+	}
+	for _, k := range d.OpenKeys() {
+		left.RecoveryKeys = append(left.RecoveryKeys, KeyLeft{k.Id, d.ID.String(), time.Unix(k.Made, 0).UTC()})
 	}
 	if left.RecoveryKeys == nil && left.ReplacedBy == "" {
 		return nil, nil

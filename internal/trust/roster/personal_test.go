@@ -146,3 +146,50 @@ func TestReturnsCannotFillTheRoster(t *testing.T) {
 	paper, _ := w.enrol(fmt.Sprint(maxDevicesEver), true)
 	w.is(w.redeem("one more", paper), failure.TooLarge)
 }
+
+func record(id string, check []byte, forAll bool) []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_EnrolKey{EnrolKey: &PersonalKey{Id: id, Check: check, ForAll: forAll}}})
+}
+
+func TestAKeysIDCannotHideThatAStolenLinkWasUsed(t *testing.T) {
+	w := newWorld(t)
+	stolen := w.link("root", member("write"))
+	w.ok(w.redeem("eve", stolen))
+	_ = w.do("eve", record(stolen.ID(), make([]byte, 32), true))
+	w.is(w.do("root", Revoke(stolen.ID())), failure.InviteUsed)
+}
+
+func TestARevokedKeyDoesNotWorkByACheckThatIsFiledUnderAnotherID(t *testing.T) {
+	w := newWorld(t)
+	w.join("eve", "write")
+	paper, id := w.enrol("eve", true)
+	w.ok(w.do("eve", record("aaaaaaaaaaaaaaaa", invite.PersonalCheck(strand, device("eve"), paper.PublicKey()), false)))
+	w.ok(w.do("root", Revoke(id)))
+	w.is(w.redeem("new", paper), failure.InviteInvalid)
+}
+
+func TestAnEarlierUseOfAKeyDoesNotShieldALaterOne(t *testing.T) {
+	w := newWorld(t)
+	w.join("ben", "write")
+	first, _ := w.enrol("ben", false)
+	w.ok(w.redeem("new", first))
+	w.ok(w.redeem("ben", w.link("root", Offer{Kind: NewDevice, For: "ben"}))) // it has turned up, and is then stolen
+	thiefs, _ := w.enrol("ben", true)
+	w.ok(w.do("ben", KeepingKeys(removal("ben"))))
+	w.ok(w.do("root", removal("ben")))
+	w.is(w.redeem("thief", thiefs), failure.InviteInvalid)
+}
+
+func TestWhoeverRemovesAVoterThatAKeyHasJustReplacedIsTold(t *testing.T) {
+	w := newWorld(t)
+	w.join("ben", "write,storage")
+	paper, _ := w.enrol("ben", true)
+	w.seated[device("ben")] = true
+	w.ok(w.redeem("thief", paper))
+	delete(w.seated, device("ben"))
+	w.is(w.do("root", removal("ben")), failure.InviteUsed)
+	result, err := w.apply("root", KeepingKeys(removal("ben")))
+	if w.ok(err); LeftBy(result).ReplacedBy != device("thief").String() || len(w.roster().Leaving()) > 0 {
+		t.Errorf("the remover was told %s, and %v are still leaving", result, w.roster().Leaving())
+	}
+}
