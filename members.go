@@ -131,9 +131,10 @@ func (s *Strand) nameNewDevice(ctx context.Context, name string) error {
 // From the position returned, they commit nothing and receive nothing.
 // A storage device first loses its storage. If only that is done, the error is [ErrUnknownOutcome]: repeat the removal.
 //
-// The recovery keys of a device outlast it, unless they can recover the strand. For a stolen one, use [Strand.RemoveWith].
+// It ends a device's recovery keys, since a thief may have made them, and fails with [ErrInviteUsed] if one has been used.
+// [Strand.RemoveWith] can leave them to its member.
 func (s *Strand) Remove(ctx context.Context, who string) (Position, error) {
-	removal, err := s.RemoveWith(ctx, who, RemoveOptions{})
+	removal, err := s.RemoveWith(ctx, who, RemoveOptions{RevokeKeys: true})
 	return removal.Position, err
 }
 
@@ -156,7 +157,8 @@ type Removal struct {
 // KeyLeft is a recovery key's id, the device that made it, and when.
 type KeyLeft = roster.KeyLeft
 
-// RemoveWith is [Strand.Remove], which also says which recovery keys are left.
+// RemoveWith is [Strand.Remove], but a device's recovery keys outlast it unless they can recover the strand, or o revokes them.
+// It says which are left.
 func (s *Strand) RemoveWith(ctx context.Context, who string, o RemoveOptions) (Removal, error) {
 	if who == roster.Self {
 		return Removal{}, failure.New(ErrInvalid, "name the member or device to remove")

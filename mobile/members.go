@@ -139,12 +139,12 @@ func (s *Strand) SetRole(role, can string) (int64, error) {
 	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.SetRole(ctx, role, can)) })
 }
 
-// Remove removes a member or device, and returns the commit's position.
+// Remove removes a member or device, ends its recovery keys, and returns the commit's position.
 func (s *Strand) Remove(who string) (int64, error) {
 	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.Remove(ctx, who)) })
 }
 
-// RemoveJSON is [Strand.Remove], and lists the recovery keys that outlast a device. A thief may have made those, so for a stolen one set revokeKeys.
+// RemoveJSON is [Strand.Remove], but leaves a device's recovery keys and lists them. A thief may have made those, so for a stolen one set revokeKeys.
 func (s *Strand) RemoveJSON(who string, revokeKeys bool) (string, error) {
 	return call(s, func(ctx context.Context) (string, error) {
 		return toJSON(s.strand.RemoveWith(ctx, who, strandline.RemoveOptions{RevokeKeys: revokeKeys}))

@@ -31,3 +31,13 @@ func TestALostDeviceThatKeepsWritingCommitsAndSeesNothingOnceItsKeyIsUsed(t *tes
 	n.Shows(n.Root, fmt.Sprintf("SELECT count(*) FROM writes WHERE after AND writer = '%s'", lost.Node.Device()), "[[0]]")
 	n.Shows(lost, "SELECT count(*) FROM writes WHERE after", "[[0]]", strandline.Stale())
 }
+
+// Programs from before there were such keys call Remove to shut a thief out.
+func TestARemovalThatCannotOfferToRevokeAKeyEndsIt(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	stolen := n.Join("ben", "read")
+	key := must(stolen.NewRecoveryKey(n.Ctx))
+	must(n.Root.Remove(n.Ctx, stolen.Node.Device()))
+	_, err := n.Open(strandline.Config{}).Node.Join(n.Ctx, key.Address, strandline.JoinOptions{RecoveryKey: key.Key})
+	n.Is(err, strandline.ErrInviteInvalid)
+}

@@ -168,8 +168,8 @@ export class Device {
   async revoke(id: string) { await this.#connection.call('revoke', { id }) }
 
   /**
-   * Removes a member or a device, and gives the recovery keys that outlast a device. A thief may have made those, so for
-   * a stolen one set `revokeKeys`.
+   * Removes a member or a device, and ends its recovery keys, since a thief may have made them. If `revokeKeys` is false,
+   * a device's outlast it, and are given so that you can offer to revoke them.
    */
   async remove(who: string, { revokeKeys }: { revokeKeys?: boolean } = {}): Promise<Removal> {
     const left = await this.#connection.call('remove', { who, revokeKeys })

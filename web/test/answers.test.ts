@@ -148,10 +148,10 @@ void test('a tab that leaves as one of its calls ends does not stop the device',
 void test('a recovery key puts a new browser in the place of a lost one, even once that is removed', async t => {
   const admin = await join(await Phone.start(t), 'admin'), lost = await join(await Phone.start(t), 'write')
   const was = (await lost.evaluate(() => device.membership()))!, { id, key, address } = await lost.evaluate(() => device.recoveryKey())
-  assert.deepEqual(await admin.evaluate(async who => (await device.remove(who)).recoveryKeys.map(key => key.id), was.device), [id])
+  assert.deepEqual(await admin.evaluate(async who => (await device.remove(who, { revokeKeys: false })).recoveryKeys.map(key => key.id), was.device), [id])
   const next = await (await Phone.start(t)).visit(url)
   assert.equal(await next.evaluate(async ([address, recoveryKey]) => (await device.join(address, { recoveryKey })).member, [address, key]), was.member)
-  assert.equal(await admin.evaluate(who => app.codeOf(device.remove(who, { revokeKeys: true })), was.device), 'invite_used')
+  assert.equal(await admin.evaluate(who => app.codeOf(device.remove(who)), was.device), 'invite_used')
 })
 
 void test('a member is renamed, and its name is erased once it has gone', async t => {

@@ -53,7 +53,7 @@ var deviceOperations = map[string]func(*light.Device, call) (any, error){
 		if who == roster.Self { // which would remove the whole member, for an argument that was only forgotten
 			return nil, failure.New(failure.Invalid, "say which member or device to remove")
 		}
-		left, err := d.Remove(c.ctx, c.key(), who, c.args.Get("revokeKeys").Truthy())
+		left, err := d.Remove(c.ctx, c.key(), who, !c.args.Get("revokeKeys").Equal(js.ValueOf(false)))
 		keyTo := func(k roster.KeyLeft) object { return object{"id": k.ID, "device": k.Device, "made": timeTo(k.Made)} }
 		return object{"recoveryKeys": listTo(left.RecoveryKeys, keyTo), "replacedBy": unlessZero(left.ReplacedBy)}, err
 	},

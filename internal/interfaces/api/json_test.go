@@ -126,6 +126,18 @@ func TestMembership(t *testing.T) {
 	equal(t, len(must(ben.Strands(ctx))), 0)
 }
 
+func TestARemovalKeepsRecoveryKeysOnlyIfAskedTo(t *testing.T) {
+	t.Parallel()
+	ada, ben, ctx := startBank(t, startRelay(t)), startDevice(t), t.Context()
+	bank := ada.Strand("bank")
+	path := "/v1/strands/bank/members/" + must(ben.Join(ctx, must(bank.Invite(ctx, strandline.InviteOptions{})).Link, strandline.JoinOptions{As: "ben"})).Device
+	ben.raw(t, "POST", "/v1/strands/bank/recovery-key", "{}").want(t, 200, `"key"`)
+	ada.raw(t, "DELETE", path+"?revoke_keys=false", "").want(t, 200, `"recovery_keys"`)
+	equal(t, len(must(bank.Invitations(ctx, client.Fresh))), 1)
+	ada.raw(t, "DELETE", path, "").want(t, 200, `"position"`)
+	equal(t, len(must(bank.Invitations(ctx, client.Fresh))), 0)
+}
+
 func TestRelaysHostsAndLeaving(t *testing.T) {
 	t.Parallel()
 	first, second, ctx := startRelay(t), startRelay(t), t.Context()

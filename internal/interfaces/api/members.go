@@ -34,7 +34,7 @@ func remove(ctx context.Context, c call) (any, error) {
 	if revoke != "" && revoke != "true" && revoke != "false" {
 		return nil, failure.New(failure.Invalid, `"revoke_keys" is true or false, not %.40q`, revoke)
 	}
-	return c.strand.RemoveWith(ctx, c.PathValue("who"), strandline.RemoveOptions{RevokeKeys: revoke == "true"})
+	return c.strand.RemoveWith(ctx, c.PathValue("who"), strandline.RemoveOptions{RevokeKeys: revoke != "false"})
 }
 
 func nameDevice(ctx context.Context, c call, q jsonapi.DeviceName) (any, error) {

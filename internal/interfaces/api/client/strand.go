@@ -115,7 +115,7 @@ func (s *Strand) Remove(ctx context.Context, who string) (strandline.Position, e
 	return s.commit(ctx, http.MethodDelete, "/members/"+url.PathEscape(who), nil)
 }
 
-// RemoveWith is [Strand.Remove], which also says which recovery keys are left.
+// RemoveWith is [Strand.Remove], but can leave recovery keys, and says which.
 func (s *Strand) RemoveWith(ctx context.Context, who string, o strandline.RemoveOptions) (strandline.Removal, error) {
 	return call[strandline.Removal](ctx, s.client, http.MethodDelete, s.path+"/members/"+url.PathEscape(who)+"?revoke_keys="+strconv.FormatBool(o.RevokeKeys), nil)
 }
