@@ -13,7 +13,6 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/device/node"
-	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -142,12 +141,14 @@ func judgeReturn(outcomes []StrandOutcome, unsearched error) error {
 	return nil
 }
 
-func (n *Node) rejoin(ctx context.Context, found *wire.FoundStrands_Strand, o JoinOptions) StrandOutcome {
+func (n *Node) rejoin(ctx context.Context, found node.FoundStrand, o JoinOptions) StrandOutcome {
 	id, _ := ids.StrandFrom(found.GetId())
 	name, address := found.GetName(), found.GetAddress()
 	user, used := ids.DeviceFrom(found.GetUsedBy())
 	s, err := n.Strand(id.String())
 	switch {
+	case found.Disputed:
+		err = failure.New(ErrConflict, "the pool's hosts disagree on which devices store the strand. If that lasts, ask a member for its address, and join with that")
 	case address != "":
 		s, err = n.Join(ctx, address, o)
 	case used && user != n.node().Device():

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -202,4 +203,42 @@ func TestAKeyThatIsMadeOfflineReachesTheStrandLaterAndReplacesAVoter(t *testing.
 
 func privateHalf(key string) ed25519.PrivateKey {
 	return must(must(invite.ParseRecoveryKey(key)).Private(ids.Strand{}))
+}
+
+func TestAReturnDoesNotFollowARemovedAdminsRecovery(t *testing.T) {
+	inPool(t, unnamed(4), func(w *world) {
+		ctx, admin, lost, eve, next := w.Context(), w.found(1), w.newMachine(nil), w.newMachine(nil), w.newMachine(nil)
+		admin.start()
+		s := must(admin.Strand("s0"))
+		admin.admit(lost, "s0", "write")
+		key := must(lost.NewRecoveryKey(ctx)).Key
+		must(eve.Join(ctx, must(s.Invite(ctx, strandline.InviteOptions{Can: "admin"})).Link, strandline.JoinOptions{As: "eve"}))
+		time.Sleep(time.Minute)
+		lost.stop()
+		holders := w.holders("s0")
+		spare := w.hosts[slices.IndexFunc(w.hosts, func(m *machine) bool { return !slices.Contains(holders, m) })]
+
+		// Eve hears nothing of her removal, recovers the strand, and has the pool's fourth host store that.
+		eve.stop()
+		must(s.Remove(ctx, "eve"))
+		admin.stop()
+		for _, m := range holders {
+			m.stop()
+		}
+		eve.start()
+		eves := must(eve.Strand("s0"))
+		must(eves.Recover(ctx))
+		w.is(eves.AddHost(ctx, spare.HostAddress()), nil)
+		for _, m := range holders {
+			m.start()
+		}
+		admin.start()
+		time.Sleep(2 * time.Minute)
+		admin.pay()
+
+		w.same(next.returnWith(key, strandline.ErrUnknownOutcome), "s0:conflict")
+		w.same(len(next.Strands()), 0)
+		must(next.Join(ctx, must(must(admin.Strand("s0")).Address()), strandline.JoinOptions{RecoveryKey: key}))
+		next.pay()
+	})
 }

@@ -90,9 +90,37 @@ func (h *Host) describeGuest(held *slot, id string, public ed25519.PublicKey) (*
 	return guest, err
 }
 
+// FoundStrand is what a pool's hosts say of a strand that has had a personal key.
+type FoundStrand struct {
+	*wire.FoundStrands_Strand
+	// Disputed says that their addresses lead to different voters. Anyone can have a host store a strand under another's id,
+	// as a removed admin does with a recovery, so no address is better for being newer.
+	Disputed bool
+}
+
+// add takes in one more host's answer. Word that the key has ended counts for most, since no history reopens one.
+func (f FoundStrand) add(s *wire.FoundStrands_Strand) FoundStrand {
+	switch {
+	case f.FoundStrands_Strand == nil, s.GetAddress() == "" && f.GetUsedBy() == nil:
+		return FoundStrand{FoundStrands_Strand: s}
+	case f.GetAddress() != "":
+		a, b := votersOf(f.GetAddress()), votersOf(s.GetAddress())
+		f.Disputed = f.Disputed || council.History(a) != council.History(b) || !slices.Equal(council.Devices(a), council.Devices(b))
+	}
+	return f
+}
+
+func votersOf(address string) *wire.Council {
+	l, ok := invite.ParseAddress(address)
+	if voters := new(wire.Council); ok && wire.Unmarshal(l.View, voters) == nil {
+		return voters
+	}
+	return nil
+}
+
 // FindStrands asks all of a pool's hosts for the strands that have had a personal key. It returns those that it has heard of
 // even with an error, which says that there may be others.
-func (n *Node) FindStrands(ctx context.Context, p placement.Pool, key ed25519.PrivateKey) ([]*wire.FoundStrands_Strand, error) {
+func (n *Node) FindStrands(ctx context.Context, p placement.Pool, key ed25519.PrivateKey) ([]FoundStrand, error) {
 	var hosts []ids.Device
 	for _, h := range p.Hosts {
 		hosts = append(hosts, h.Device)
@@ -102,7 +130,7 @@ func (n *Node) FindStrands(ctx context.Context, p placement.Pool, key ed25519.Pr
 	defer n.device.Network.DropCircle(errand)
 	var mu sync.Mutex
 	var asking task.Group
-	newest, unheard := map[string]*wire.FoundStrands_Strand{}, 0
+	byID, unheard := map[string]FoundStrand{}, 0
 	for _, host := range hosts {
 		asking.Go(func() {
 			found, err := n.askForStrands(link.Awaited(ctx), errand, host, p.Token, key)
@@ -112,27 +140,16 @@ func (n *Node) FindStrands(ctx context.Context, p placement.Pool, key ed25519.Pr
 				unheard++
 			}
 			for _, s := range found.GetStrands() {
-				if known := newest[string(s.GetId())]; known == nil || council.Compare(votersOf(s), votersOf(known)) > 0 {
-					newest[string(s.GetId())] = s
-				}
+				byID[string(s.GetId())] = byID[string(s.GetId())].add(s)
 			}
 		})
 	}
 	asking.Wait()
-	strands := slices.Collect(maps.Values(newest))
+	strands := slices.Collect(maps.Values(byID))
 	if unheard > 1 || unheard == len(hosts) { // a key is on two of its strand's three hosts at least
 		return strands, failure.New(failure.NoQuorum, "%d of the pool's %d hosts are off, starting or not upgraded, so there may be more strands", unheard, len(hosts))
 	}
 	return strands, nil
-}
-
-// votersOf is nil where the key has ended. So any host's address is tried, and the strand's leader has the last word.
-func votersOf(s *wire.FoundStrands_Strand) *wire.Council {
-	l, ok := invite.ParseAddress(s.GetAddress())
-	if voters := new(wire.Council); ok && wire.Unmarshal(l.View, voters) == nil {
-		return voters
-	}
-	return nil
 }
 
 func (n *Node) askForStrands(ctx context.Context, errand ids.Strand, host ids.Device, token []byte, key ed25519.PrivateKey) (found *wire.FoundStrands, err error) {
