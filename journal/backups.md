@@ -117,3 +117,5 @@ Confined members hold nothing to recover from, so `guests backup` keeps a file f
 | Is an unchanged file believed? | It is read whole. An idle strand's would otherwise never be looked at again |
 | Fresh or stale? | Fresh, and stale if there is no majority. Failing would leave no backup just when one more loss ends the strand |
 | May a file be replaced? | Not by a lower position, as from a host that was restored. One of another history is set aside, since it may have the only record of what a recovery lost |
+
+A second reader ran it on real processes. The folder and files were 0700 and 0600 under a umask of 022, names with dots or 64 non-ASCII letters gave safe files, and a change of members alone was copied. A full disk failed the command, and left the earlier file whole and no partial one. By reading, a file is known only by its strand's id, which a founder can forge. So a former member could have a *former* guest's file replaced, or in a folder that hosts share, another host's.

@@ -8,6 +8,8 @@ A member may rename itself, since otherwise every typing mistake needs an admin.
 
 A name that its owner has just given up is free for anyone. Keeping old names to prevent that would keep what a renaming may be meant to remove, so the manual says to store ids.
 
+A second reader checked what keys on names. `strand_member()` is the id, and so are the wallet's accounts and the manual's views, so a name's next holder gets no balance or private row. It does get what is later paid or granted *by name*. Members called `host-…` under a54737ec, and a link that promised such a name, worked after an upgrade.
+
 The name was also in `strand_invitations`, in the link that was used and in any that was revoked before. `TestErasedNamesAreInNoPageOfTheStrand` searches every page, and not the tables.
 
 ## Hosts

@@ -18,7 +18,7 @@ The paper holds a secret, which gives an Ed25519 key pair. The device keeps only
 | The lost device commits nothing afterwards | It is removed in that commit, with its links, before the new one gets its discovery key. A voter loses its storage there, and the strand takes no write until it has gone, as after [a choice](closing.md) |
 | It can't recover | `MayRecover` looks only at invitations, and this is none |
 | It ends with its member | Every removal of a member ends the keys of all its devices, removed ones too |
-| A thief's key can't outlast a removal unseen | The removal's result lists what it has left. One that doesn't say that it keeps keys ends them: so does an earlier release's, and a choice's. A revocation that comes too late fails, and names the device that came in. So does the result of a plain removal, which at first said only that the device was gone |
+| A thief's key can't outlast a removal unseen | The removal's result lists what it has left. One that doesn't say that it keeps keys ends them: so does an earlier release's, a choice's, and a program's by default. A revocation that comes too late fails, and names the device that came in. So does the result of a plain removal, which at first said only that the device was gone |
 | A backup revives no key | That recovery ends them all. A device offers its key to each membership once, and afterwards only warns |
 | Hosts tell only the holder | The request is signed over the asker and the host. A strand in which the key has ended gives its name and no address, which would hold its relays' passes |
 
@@ -43,6 +43,27 @@ The paper holds a secret, which gives an Ed25519 key pair. The device keeps only
 A key is on at least two of its strand's three hosts. So one silent host hides nothing, and with two the return says that there may be more.
 
 An admin's key for one strand is as it was, since it can also recover, and ends with its device. For a joiner with no copy, such as a browser, its redemption now removes the lost device too. We first did that for every joiner, and `TestAKeyThatItsAdminHasJoinedWithClosesTheRecovery` failed, since a later choice of history then has a removal to decide on.
+
+## What a second reader found
+
+Each has a test that failed first.
+
+| Fault | Rule now |
+|---|---|
+| `Remove`, a plain `DELETE` and the browser's `remove` left the keys, and programs from before ignore the result. So a thief with only `read` came back after the wallet had said that the device could no longer pay | A program's removal ends them unless it asks not to. The command still leaves them, since it lists them and offers to revoke them. A script that runs it unattended must add `--revoke-keys` |
+| `join --all` took the newest council of any host. Nothing ties a strand's id to its founder, so a removed admin recovered the strand from her old copy, had the pool's fourth host store that, and the returning device went there, leaving the lost one in the real strand | If the hosts' addresses differ in history or voters, it joins none, and says to ask a member for the address. Word that the key has ended beats an address. Taking the oldest, or most hosts' word, would only change what has to be forged |
+| A key's maker chooses its id. With a used link's id, `revoke` of that link succeeded, and hid its use | An invitation's id is refused |
+| With the real id on one record and the real check on the other, the key outlasted its `revoke` | One record must have both |
+| A device that had been replaced once, and let in again, could never have a later key revoked by `remove --revoke-keys` after it was gone | A device with an open key has been back since |
+| Removing a voter that a key had just replaced succeeded, and named no successor | One that is leaving counts as gone |
+
+These held, on real processes against a54737ec: an earlier admin's key under a new leader, an earlier release's removal, which ends the keys, and an earlier leader's refusal to enrol one. By reading, a leader's level is its strand's, so no earlier leader meets a key.
+
+Reasoned, and not tried:
+
+- Whoever can put such a copy on a host can still make `join --all` refuse that strand, or say that the key has ended. With two of the real hosts off and the third not yet told of the key, it can still misdirect it.
+- A guest that never gets its first copy makes its host's every answer partial. Two such hosts make every return say that there may be more strands.
+- Searches wait in one queue on each host, so a flood of them delays returns. None was measured.
 
 ## Left open
 
