@@ -730,6 +730,7 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | `TestALargeProgramIsStoredInPartsAndSentWholeOrNotAtAll` gets the whole program by its id, where it took it from the list | Not yet read |
 | The known issue `operator/search-index-refuses-a-large-delete` no longer shows, and is deleted. `TestManyRowsLeaveASearchIndexByOneMergeAndLeaveNoWord` demands the merge on a smaller index, with no limit of time | Not yet read |
 | The reads by which `payday`, `tallyfield` and `sizes` wait for a replica now ask for `strand_position()`, since an unchanged answer no longer waits | Not yet read |
+| `strandlab faults` and its tests took a fresh read to show that a replica was whole, which it no longer does. So those checks had become weaker, and `TestALargeEntryCrossesASlowLinkOnce` failed. They now make the same read, and then wait for the replica with `SELECT 1` | Not yet read |
 | The folder's format is now 4. `TestFlippedVersionIsDamageNotALaterFormat` flips that digit, where it flipped 3, and the store's test of a later format writes 5, where it wrote 4. Both demand the same | As strict. The first fails if no file has the line, and 5 is the next format, as 4 was |
 | `TestLeapsAreDenseOnlyForDevicesThatCanReadThem` ends with a busier spell, in which an older device returns at the start of a dense leap. The rest is as it was | Not yet read |
 | `TestAQueuedWriteWaitsForAnAbsentVoterThatCanLeadIt` has a second case, in which the voter is away for 20 s. The first, of 3 s, is as it was | Stricter |

@@ -19,7 +19,7 @@ func (s *session) createTables(ctx context.Context, n *node) error {
 		return fmt.Errorf("create the ledger: %w", err)
 	}
 	// From here on even a stale read must find the tables.
-	return each(s.nodes(), func(n *node) error { return failureOf(s.read(n, check.Fresh)) })
+	return each(s.nodes(), func(n *node) error { _, err := s.catchUp(ctx, n); return err })
 }
 
 // converge stops the load, waits for every member to work again, audits them, and returns the whole record.
@@ -51,8 +51,8 @@ func (s *session) awaitVerdicts(ctx context.Context, n *node) bool {
 
 // audit adds one replica. The first one also gives the ledger and the roster.
 func (s *session) audit(ctx context.Context, n *node, a *check.Audit) error {
-	head := s.read(n, check.Fresh)
-	if err := failureOf(head); err != nil {
+	head, err := s.catchUp(ctx, n)
+	if err != nil {
 		return err
 	}
 	ledger, err := s.ledger(ctx, n)

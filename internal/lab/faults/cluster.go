@@ -289,7 +289,7 @@ func (c *cluster) awaitLeader(ctx context.Context) (leader *machine, err error) 
 // awaitWhole waits until a node has a current replica of each of its strands, and every storage node votes.
 func (c *cluster) awaitWhole(ctx context.Context, m *machine) bool {
 	return m.process.Running() && c.await(ctx, check.Converges, m.name+" to be whole", func(ctx context.Context) error {
-		if err := failureOf(c.read(m.node, check.Fresh)); err != nil {
+		if _, err := c.catchUp(ctx, m.node); err != nil {
 			status, _ := m.strand.Status(ctx) // it only explains
 			return fmt.Errorf("%w (at position %d, copying %+v)", err, status.Position, status.CatchUp)
 		}

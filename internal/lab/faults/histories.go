@@ -145,7 +145,7 @@ func (f *fault) useAndAudit(s *session) *check.Record {
 // loadLightly loads each node of a side strand, once it has made a fresh read.
 func (f *fault) loadLightly(s *session) {
 	_ = each(s.nodes(), func(n *node) error {
-		if s.await(f.ctx, check.Converges, n.name+" to read", func(context.Context) error { return failureOf(s.read(n, check.Fresh)) }) {
+		if s.await(f.ctx, check.Converges, n.name+" to read", func(ctx context.Context) error { _, err := s.catchUp(ctx, n); return err }) {
 			s.load(n, f.options.ratePerNode()/sideShare)
 		}
 		return nil

@@ -291,6 +291,16 @@ func (s *session) read(n *node, level check.Level) check.Op {
 	})
 }
 
+// catchUp makes a fresh read, and waits until the node's own replica is current. A read whose answer hasn't changed would not.
+func (s *session) catchUp(ctx context.Context, n *node) (check.Op, error) {
+	op := s.read(n, check.Fresh)
+	if err := failureOf(op); err != nil {
+		return op, err
+	}
+	_, err := n.client.DB(s.strand, client.Fresh).Exec(ctx, "SELECT 1")
+	return op, err
+}
+
 func noteState(op *check.Op, reply client.Result) (err error) {
 	noteStamp(op, reply.Stamp)
 	op.State, err = stateOf(reply.Rows)

@@ -112,7 +112,7 @@ func (s *session) isWhole(ctx context.Context, name string) error {
 	if n == nil {
 		return nil
 	}
-	if err := failureOf(s.read(n, check.Fresh)); err != nil {
+	if _, err := s.catchUp(ctx, n); err != nil {
 		return fmt.Errorf("in %s: %w", s.strand, err)
 	}
 	status, err := n.strand.Status(ctx)
