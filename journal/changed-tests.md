@@ -706,9 +706,9 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 
 | Change | Verdict |
 |---|---|
-| `TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded` is now part of `TestThinRelaysRecoverOnceAPeakHasPassed`, which had the same load, and keeps its demand. The later share must be 0.9, not 0.7, and that at the peak at least 0.3. That the peak fills the relays was inferred from a share of at most 0.6, which sound runs came within 0.02 of. They must now send 80% of their caps, with a share of at most 0.7 | Stricter on recovery, with the same load and the same spells. The ceiling of 0.7 is looser, but it only showed that the peak was too large, which the relays' bytes now show directly (91 to 92%). CI makes one trial of the peak, where it made two. Both old forms pass 3 runs of 3, with 0.48 to 0.50 at the peak and 1.00 after it |
+| `TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded` is now part of `TestThinRelaysRecoverOnceAPeakHasPassed`, which had the same load, and keeps its demand. The later share must be 0.9, not 0.7, and that at the peak at least 0.3. That the peak fills the relays was inferred from a share of at most 0.6, which sound runs came within 0.02 of. They must now send 80% of their caps, with a share of at most 0.7 | Stricter on recovery, with the same load and the same spells. The ceiling of 0.7 is looser, but it only showed that the peak was too large, which the relays' bytes now show directly (91 to 92%). CI makes one trial of the peak, where it made two. Both old forms pass 3 runs of 3, with 0.48 to 0.50 at the peak and 1.00 after it. The new one's share at the peak was 0.44 to 0.53 in 40 runs, most of them cut short, and 0.36 and 0.42 in two |
 | `TestBusyHostsBehindTwelveRelaysCarryACrowdAndRecover` demands 0.9 throughout, where it had 0.8, an expected failure 5 s after the stall, and 0.5 after 20 s. A second of the usual load now follows each measured spell, since the stall caught the last 8% of the one before it | Stricter. The added second also lets the hosts rest before the stall, but the old form has no need of that: in 3 runs it gave 1.00 at 5 s and at 20 s. It gave 0.91 to 0.92 after the restart, which bears out the 8%, and failed only because its expected fault is gone |
-| That test's crowd is 250 a second, since 200 is often no longer too many (up to 94% paid within a second). It has 1,728 phones, not 1,200, which that crowd would use up. As before, 80 a second must pay within a second, which is now a share of 0.32 and was 0.4 | As strict: the same 80 a second must get through a larger crowd, and more phones hold the crowd back less. The share fell just after a run had given 0.38, but the product was fixed in the same commit, and the old form now gives 0.75, 0.83 and 0.88, close to its own ceiling of 0.9. The new one gave 0.66 and 0.70 in the two runs that were read |
+| That test's crowd is 250 a second, since 200 is often no longer too many (up to 94% paid within a second). It has 1,728 phones, not 1,200, which that crowd would use up. As before, 80 a second must pay within a second, which is now a share of 0.32 and was 0.4 | As strict: the same 80 a second must get through a larger crowd, and more phones hold the crowd back less. The share fell just after a run had given 0.38, but the product was fixed in the same commit, and the old form now gives 0.75, 0.83 and 0.88, close to its own ceiling of 0.9. The new one passed 4 runs of 4, but **its margin is thin**: with 35 more that ended after the crowd, the median was 0.67, and the lowest 0.38, 0.47, 0.48 and 0.50 |
 | The liar in `TestALyingRelayHoldsADeviceUpOnlyBriefly` dropped the phone's packets, while its words bypassed the connection. So it seemed dead at a keepalive, which drew four pings and could free the phone early. It now answers pings, and drops what is for the host. The limits are unchanged | Stricter on time, since no keepalive frees the phone. The count of packets is spared four pings, which were not the hold's. Either form passes 200 runs of 200. With the fix to `search.go` undone the new one fails 1 of 200, so **it guards that fix only weakly,** as the old one did |
 | The host in the relay's gate tests no longer takes a request for credit for a caller | As strict. That frame is new, and carries no visit |
 
