@@ -285,6 +285,25 @@ func TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesAForgetting(t *testing.T) 
 	}
 }
 
+// Every release has stored the date of a queued write, which an upgraded outbox sends with how long it has waited.
+func TestAnUpgradedPhonesOwnDateShowsThatItsRepeatIsOld(t *testing.T) {
+	const spentBy, day = 1_800_000_000, 86400
+	line := Line{Position: 20, Forgettings: roster.Forgettings{{Position: 15, SpentBy: spentBy, Backdated: true, Inherited: true}}}
+	for name, c := range map[string]struct {
+		queued, waited int64
+		want           uint64
+	}{
+		"it has waited since before the horizon": {spentBy - day, 31 * day, 14},
+		"it was queued yesterday":                {spentBy + 29*day, day, 19},
+		"its clock is years behind":              {day, day, 19},
+	} {
+		tx := &wire.Transaction{Key: "rent", MadeAfter: &wire.Moment{Position: 19}, QueuedMs: c.queued * 1000, WaitedMs: c.waited * 1000}
+		if got, _ := line.Place(tx, true); got != c.want {
+			t.Errorf("%s: it is placed after %d, want %d", name, got, c.want)
+		}
+	}
+}
+
 // This test is expected to fail: it passes only for as long as the fault is there.
 func TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesWhatAnEarlierLevelDropped(t *testing.T) {
 	queue, horizon := Queue{LatestCommit: 8, NextMadeAfter: 7, Position: 20}, roster.Forgetting{Position: 15, SpentBy: 1_800_000_000, Inherited: true}

@@ -28,7 +28,7 @@ func (l Line) Place(tx *wire.Transaction, queued bool) (madeAfter uint64, ok boo
 		switch {
 		case f.Position == 0 || slices.Contains(m.GetForgettings(), f.Mark()):
 			return max(madeAfter, f.Position), true
-		case !f.Backdated || tx.GetWaitedMs() == 0 && isDatedBefore(tx, f):
+		case !f.Backdated || isDatedBefore(tx, f) && !isClockBehind(tx, f):
 			madeAfter = min(madeAfter, f.Position-1)
 		}
 	}
@@ -38,6 +38,11 @@ func (l Line) Place(tx *wire.Transaction, queued bool) (madeAfter uint64, ok boo
 // isDatedBefore goes by a date that may be wrong, and so can show only that a write is old.
 func isDatedBefore(tx *wire.Transaction, f roster.Forgetting) bool {
 	return tx.GetQueuedMs() != 0 && tx.GetQueuedMs()/1000 < f.SpentBy
+}
+
+// isClockBehind reports whether the date is by a device's own clock, which even now shows a time before the forgetting.
+func isClockBehind(tx *wire.Transaction, f roster.Forgetting) bool {
+	return tx.GetWaitedMs() != 0 && (tx.GetQueuedMs()+tx.GetWaitedMs())/1000 < f.SpentBy
 }
 
 // Queue is what the leader remembers of the outbox of a device below level 4.
