@@ -3,6 +3,8 @@ package node_test
 import (
 	"crypto/ed25519"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -62,6 +64,12 @@ func TestARecoveryFindsAnIdleNewcomer(t *testing.T) {
 			time.Sleep(2 * time.Minute)
 			return newcomer
 		},
+		"though its relay returns only during the recovery": func(w *world, voter *device) *device {
+			newcomer := w.lastCommitBy(w.newNode(), voter)
+			w.relays[0].kill()
+			time.AfterFunc(15*time.Second, w.relays[0].revive)
+			return newcomer
+		},
 		"after a removal": func(w *world, voter *device) *device {
 			voter.remove(w.admit(voter, w.newNode(), "write"))
 			return w.lastCommitBy(w.newNode(), voter)
@@ -86,6 +94,29 @@ func TestARecoveryFindsAnIdleNewcomer(t *testing.T) {
 				newcomer := whileAsleep(w, voter)
 				w.restartWith(admin)
 				admin.recoversFrom(newcomer)
+			})
+		})
+	}
+}
+
+func TestARecoverySaysThatNoRelayHadAList(t *testing.T) {
+	for name, isWiped := range map[string]bool{"wiped": true, "whole": false} {
+		t.Run(name, func(t *testing.T) {
+			runWorld(t, 1, func(w *world) {
+				voter, relay := w.foundWith(1)[0], w.relays[0]
+				admin := w.admit(voter, w.newNode(), "admin")
+				w.kill(admin)
+				w.lastCommitBy(w.newNode(), voter)
+				var want []ids.Device
+				if relay.kill(); isWiped {
+					w.must(os.Remove(filepath.Join(relay.dir, "marks")))
+					want = append(want, voter.id)
+				}
+				relay.revive()
+				w.restartWith(admin)
+				if recovery, err := admin.strand().Recover(w.Context()); err != nil || !slices.Equal(recovery.Unlisted, want) {
+					w.Errorf("the recovery gave %+v, %v", recovery, err)
+				}
 			})
 		})
 	}

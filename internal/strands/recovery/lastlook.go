@@ -25,6 +25,8 @@ func (s Survivor) lookAgain(ctx context.Context, draft *replica.Draft, surveyed 
 		heard[a.device] = true
 	}
 	voters := s.voters()
+	s.rereadLists(ctx, voters)
+	result.Unlisted = s.unlisted(heard)
 	devices := s.holders(voters)
 	answers := make([]progress, len(devices)+1)
 	var reports map[ids.Device]report

@@ -22,13 +22,14 @@ const maxListers = 128
 type lists struct {
 	mu     sync.Mutex
 	copies map[ids.Device]discovery.Copy
-	read   map[ids.Device]bool
-	// silent are the relays that have given no answer, and are not waited for again.
+	// read are the storage devices whose lists have been asked for, and found those of which some relay had one.
+	read, found map[ids.Device]bool
+	// silent are the relays that have given no answer, and are not waited for again until the last look.
 	silent map[string]bool
 }
 
 func newLists() *lists {
-	return &lists{copies: map[ids.Device]discovery.Copy{}, read: map[ids.Device]bool{}, silent: map[string]bool{}}
+	return &lists{copies: map[ids.Device]discovery.Copy{}, read: map[ids.Device]bool{}, found: map[ids.Device]bool{}, silent: map[string]bool{}}
 }
 
 // readLists reads those of the storage devices that are known by now, and of any that they name as having joined since.
@@ -43,7 +44,7 @@ func (s Survivor) readLists(ctx context.Context, voters []ids.Device) {
 			for _, storage := range unread {
 				reading.Go(func() {
 					copies, err := discovery.ReadCopies(ctx, s.Network, s.Strand, relay, storage, key)
-					task.Locked(&l.mu, func() { l.note(relay, copies, err) })
+					task.Locked(&l.mu, func() { l.note(relay, storage, copies, err) })
 				})
 			}
 		}
@@ -54,8 +55,25 @@ func (s Survivor) readLists(ctx context.Context, voters []ids.Device) {
 	}
 }
 
-func (l *lists) note(relay string, copies []discovery.Copy, err error) {
+// rereadLists precedes the last look. A relay may have returned since it was silent, or a list have grown.
+func (s Survivor) rereadLists(ctx context.Context, voters []ids.Device) {
+	clear(s.lists.read)
+	clear(s.lists.silent)
+	s.readLists(ctx, voters)
+	s.seek()
+}
+
+// unlisted returns the storage devices that may have admitted members of whom nothing tells. This device is one only
+// if it was the only voter, whose disk has then gone back.
+func (s Survivor) unlisted(heard map[ids.Device]bool) []ids.Device {
+	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(s.lists.read), ids.Device.Compare), func(d ids.Device) bool {
+		return s.lists.found[d] || heard[d] || d == s.Self && len(s.voters()) > 0
+	})
+}
+
+func (l *lists) note(relay string, storage ids.Device, copies []discovery.Copy, err error) {
 	l.silent[relay] = l.silent[relay] || err != nil
+	l.found[storage] = l.found[storage] || err == nil && len(copies) > 0
 	for _, c := range copies {
 		known := l.copies[c.Device]
 		l.copies[c.Device] = discovery.Copy{Device: c.Device, Since: max(c.Since, known.Since), Storage: c.Storage || known.Storage}

@@ -31,6 +31,8 @@ type Result struct {
 	Unheard []ids.Device
 	// Missed describes the other devices that gave none, and of which the same is true.
 	Missed []string
+	// Unlisted are the silent storage devices of which no relay had a list of copies. A member that only they knew was not asked.
+	Unlisted []ids.Device
 	// PassedOver describes the devices that answered from another history, where they may hold commits that this one lacks.
 	PassedOver []string
 	// FromBackup says that no replica held more than the backup.

@@ -130,7 +130,7 @@ func (h *histories) recover(ctx context.Context, o RecoverOptions) (Recovery, er
 		h.roles.change()
 		// Its caller may have gone.
 		h.Log.Warn("this device has recovered the strand", "adopted", result.Adopted, "position", result.Position,
-			"could have altered it", result.Unvouched, "may hold more", slices.Concat(result.Missed, result.PassedOver), "unheard", result.Unheard)
+			"could have altered it", result.Unvouched, "may hold more", slices.Concat(result.Missed, result.PassedOver), "unheard", result.Unheard, "left no list", result.Unlisted)
 	} else if h.History() != history {
 		err = failure.Unfinished(err, "this device has moved to the history that it meant to go on from, but has not finished the recovery: %v", err)
 	}
