@@ -32,6 +32,14 @@ func (t *paneTable) fail(err error) error {
 	return err
 }
 
+// give hands the window a column's value.
+func (t *paneTable) give(ctx sqlite3.Context, column int, value any) {
+	if _, isText := value.(string); isText && t.pane().columns[column].isNumeric() {
+		t.w.metStrayText = true
+	}
+	giveValue(ctx, value)
+}
+
 // BestIndex implements [sqlite3.VTab]. Its costs are guesses, since statistics would tell of hidden rows.
 func (t *paneTable) BestIndex(info *sqlite3.IndexInfo) error {
 	p := t.pane()
@@ -101,7 +109,7 @@ func (p *pane) planScan(info *sqlite3.IndexInfo) {
 const maxListed = 1000
 
 // scanFor turns a plan and the values of its terms into a query.
-func (p *pane) scanFor(plan string, args []sqlite3.Value) (sql string, values []any) {
+func (p *pane) scanFor(plan string, args []sqlite3.Value, metStrayText bool) (sql string, values []any) {
 	parts := strings.Split(plan, planSeparator)
 	for i, arg := range args {
 		term := strings.Fields(parts[1+i])
@@ -117,9 +125,13 @@ func (p *pane) scanFor(plan string, args []sqlite3.Value) (sql string, values []
 			continue
 		}
 		test := name + " COLLATE " + sqlite3.QuoteIdentifier(term[2]) + " " + op + " (" + listOf(listed, func(any) string { return "?" }) + ")"
-		// A number may come from a numeric column, and the window then converts this column's texts to compare them.
-		if slices.ContainsFunc(listed, isNumeric) && column != rowIDColumn && !p.columns[column].isNumeric() {
+		// A value may come from a numeric column, and the window then converts this column's texts to compare them.
+		switch {
+		case column == rowIDColumn || p.columns[column].isNumeric():
+		case slices.ContainsFunc(listed, isNumeric):
 			test = "(" + test + " OR " + name + " >= '')"
+		case metStrayText && op[0] == '<': // a number is below any text, and its digits are below a colon
+			test = "(" + test + " OR " + name + " < ':')"
 		}
 		parts[1+i], values = " AND "+test, append(values, listed...)
 	}
@@ -178,7 +190,7 @@ type scanCursor struct {
 
 func (c *scanCursor) Filter(_ int, plan string, args ...sqlite3.Value) error {
 	c.stop()
-	sql, values := c.pane().scanFor(plan, args)
+	sql, values := c.pane().scanFor(plan, args, c.w.metStrayText)
 	encoded, err := programs.AppendArgs(nil, values, nil)
 	if err == nil {
 		c.query, err = c.w.prepareOwn(sql)
@@ -202,7 +214,7 @@ func (c *scanCursor) EOF() bool { return c.ended }
 
 func (c *scanCursor) Column(ctx sqlite3.Context, n int) error {
 	if n < len(c.pane().columns) {
-		giveValue(ctx, columnValue(c.query.stmt, n))
+		c.give(ctx, n, columnValue(c.query.stmt, n))
 		return nil
 	}
 	identity := make([]any, len(c.pane().identity))
@@ -398,7 +410,7 @@ func (c *viewCursor) EOF() bool { return len(c.rows) == 0 }
 
 func (c *viewCursor) Column(ctx sqlite3.Context, n int) (err error) {
 	if n < len(c.rows[0]) {
-		giveValue(ctx, c.rows[0][n])
+		c.give(ctx, n, c.rows[0][n])
 		return nil
 	}
 	if c.repeats == nil {

@@ -34,6 +34,8 @@ type visit struct {
 	fetchedBytes int
 	numbered     numberedRows
 	listed       rowChange
+	// metStrayText says that a numeric column has given a text, with which a scan may be compared as with a number.
+	metStrayText bool
 }
 
 func openWindow(p *panes, spareDir string) (*window, error) {

@@ -275,3 +275,15 @@ func TestANumberStandsForNoKeyButItsOwnDigits(t *testing.T) {
 		tx.Close()
 	}
 }
+
+func TestDigitsAreBelowATextInANumericColumn(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE due(day DATE); INSERT INTO due VALUES ('2027-01-10'); CREATE VIEW days AS SELECT * FROM due;
+		CREATE TABLE t(x TEXT); INSERT INTO t VALUES ('1999-12-31'), ('2028-01-01'), ('30'), ('x')`)
+	for _, can := range []string{"read", "select:due,select:days,select:t"} {
+		tx := s.begin(member("eve", can))
+		for _, from := range []string{"due", "days"} {
+			equal(t, show(s.run(tx, "SELECT x FROM "+from+" CROSS JOIN t ON x < day ORDER BY x").Rows), "1999-12-31 30")
+		}
+		tx.Close()
+	}
+}
