@@ -223,11 +223,16 @@ func readSaved(log []byte) (saved []savedRecord) {
 			saved, log = append(saved, r), rest
 			continue
 		}
-		damaged := log
-		for ok := false; len(log) > 0 && !ok; _, _, ok = readRecord(log) {
-			log = log[1:]
+		damaged, isFollowed := log, false
+		for log = log[1:]; len(log) > 0; log = log[1:] {
+			_, _, ok := readRecord(log)
+			// A record's content is its publisher's to choose, and may look like another's record.
+			if isFollowed = isFollowed || ok; ok && !isCutShort(damaged[:len(damaged)-len(log)]) {
+				break
+			}
 		}
-		if len(log) > 0 || !isTorn(damaged) {
+		// A write that a power cut has left unfinished had no receipt.
+		if isFollowed || !isCutShort(bytes.TrimRight(damaged, "\x00")) {
 			saved = slices.DeleteFunc(saved, func(r savedRecord) bool { return len(r.sealed) == registerSize })
 		}
 	}
@@ -237,17 +242,19 @@ func readSaved(log []byte) (saved []savedRecord) {
 // A saved record is a header that ends with the length of the sealed record, that record, and a checksum.
 const savedHeader, checksumSize = len(ids.Device{}) + len(Tag{}) + 8 + 2, 4
 
-// isTorn reports whether the end of a log may be a write that a power cut has left unfinished, and so had no receipt.
-func isTorn(end []byte) bool {
-	end = bytes.TrimRight(end, "\x00")
-	if len(end) < savedHeader {
+// isCutShort reports whether some bytes may be only the start of a saved record.
+func isCutShort(start []byte) bool {
+	if len(start) < savedHeader {
 		return true
 	}
-	size := int(binary.BigEndian.Uint16(end[savedHeader-2:]))
-	whole := slices.Clone(end) // in case it is the length that is damaged
-	binary.BigEndian.PutUint16(whole[savedHeader-2:], uint16(len(end)-savedHeader-checksumSize))
+	size := int(binary.BigEndian.Uint16(start[savedHeader-2:]))
+	if size > MaxSealed || len(start) >= savedHeader+size+checksumSize {
+		return false
+	}
+	whole := slices.Clone(start) // in case it is the length that is damaged
+	binary.BigEndian.PutUint16(whole[savedHeader-2:], uint16(len(start)-savedHeader-checksumSize))
 	_, _, wasWhole := readRecord(whole)
-	return len(end) < savedHeader+size+checksumSize && !wasWhole
+	return !wasWhole
 }
 
 func readRecord(log cryptobyte.String) (r savedRecord, rest []byte, ok bool) {

@@ -85,3 +85,24 @@ func TestADamagedLogTakesNoRegisterBack(t *testing.T) {
 		}
 	}
 }
+
+func TestARecordsContentIsNotReadAsAnotherRecord(t *testing.T) {
+	owner, now := ids.Device{1}, time.Unix(1e9, 0)
+	mark := Lasting(Secret{31: 1}).tag(owner, now)
+	var board Board
+	save := func(by ids.Device, content []byte) []byte {
+		board.File(by, 0, Filing{mark, content}, now)
+		return board.Changes()
+	}
+	earlier, latest := save(owner, []byte("an earlier mark")), save(owner, []byte("the latest mark"))
+	other := save(ids.Device{2}, append(earlier, "and more"...))
+	damaged := slices.Clone(other)
+	damaged[0] ^= 1
+	for name, end := range map[string][]byte{"torn": other[:len(other)-checksumSize-1], "damaged": damaged} {
+		var restarted Board
+		restarted.Restore(slices.Concat(latest, end), now)
+		if held := string(restarted.entryAt(place{owner, mark}).sealed); held != "the latest mark" {
+			t.Errorf("once another device's record is %s, the relay holds %q", name, held)
+		}
+	}
+}
