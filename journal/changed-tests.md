@@ -746,9 +746,9 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 
 | Test | Why | Verdict |
 |---|---|---|
-| `TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesAForgetting` and `TestAViewsComputedColumnComparesAsItDoesWithRead` demand the right answer | They were expected to fail, and their faults are gone. What is left of the first is `TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesWhatAnEarlierLevelDropped` | Not yet read |
-| `TestAnOldPhonesFirstWriteIsPlacedByWhatCannotBeItsOwnCommit` and `TestAnOldPhoneThatOnlyQueuesIsNotRefusedForEver` mark their horizon as inherited | An old device's position now counts against no other. Their numbers are the same | Not yet read |
-| `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue` has 120 more seeds, of old backlogs at the rise | The model no longer reached the plants `own-commit-places-a-backlog` and `lost-commit-places-a-backlog`, which matter only there now. It finds them 14 and 7 times. The earlier seeds are unchanged | Not yet read |
-| `TestAWindowAnswersAsSQLiteDoes` has a computed column in its view | So the same seed draws other statements | Not yet read |
-| `TestARemovedLeaderCannotForgeTheVerdictOfAWriteThatWentAhead` has a second case, with a phone that stays awake | The rule for verdicts after a sleep covers the first too, and so hid the plant `unvouched-verdict`. In the first, the sleeping phone's messages are now lost from before the removal | Not yet read |
-| `TestOnlyASavedSwapCounts` plays an earlier relay with the request 255, and not 3 | 3 is now a gated put | Not yet read |
+| `TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesAForgetting` and `TestAViewsComputedColumnComparesAsItDoesWithRead` demand the right answer | They were expected to fail, and their faults are gone. What is left of the first is `TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesWhatAnEarlierLevelDropped` | Stricter |
+| `TestAnOldPhonesFirstWriteIsPlacedByWhatCannotBeItsOwnCommit` and `TestAnOldPhoneThatOnlyQueuesIsNotRefusedForEver` mark their horizon as inherited | An old device's position now counts against no other. Their numbers are the same | As strict. Other horizons now refuse more, which a test of its own demands |
+| `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue` has 120 more seeds, of old backlogs at the rise | The model no longer reached the plants `own-commit-places-a-backlog` and `lost-commit-places-a-backlog`, which matter only there now. It finds them 14 and 7 times. The earlier seeds are unchanged | Stricter. The earlier seeds draw the same numbers |
+| `TestAWindowAnswersAsSQLiteDoes` has a computed column in its view | So the same seed draws other statements | As strict. Another seed found [a fault](confined-members.md#a-computed-columns-affinity), which now has a test |
+| `TestARemovedLeaderCannotForgeTheVerdictOfAWriteThatWentAhead` has a second case, with a phone that stays awake | The rule for verdicts after a sleep covers the first too, and so hid the plant `unvouched-verdict`. In the first, the sleeping phone's messages are now lost from before the removal | Stricter. A sleeping phone sends nothing, and the first case waits as long |
+| `TestOnlyASavedSwapCounts` plays an earlier relay with the request 255, and not 3 | 3 is now a gated put | As strict. The reply is the same one byte |

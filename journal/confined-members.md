@@ -92,3 +92,5 @@ The test now crosses 11 kinds of a view's column with 6 of a table's, in four st
 - A lookup by key compared without the other side's affinity, which a virtual table isn't told. It now also fetches the number for a text and the text for a number, and the window compares again.
 
 One difference is meant. In a join with an `INT` column, SQLite has 7 equal `'07'` and `'7e0'`, and a large number equal thousands of long codes. A member that has only the key's grant must not get rows whose keys it doesn't know, so it gets only `'7'`. One that may read the whole view gets them all.
+
+A second reader ran the random test with another seed, and found one more in a table's scan. A text in a numeric column, such as a `DATE`, makes numbers of the other side's digits, which are then below it. The scan compared texts, and so missed rows of `x < day`. Widening every such bound would have cost a range of dates its index. So it is widened only once a numeric column has given a text in that statement. 125,000 more statements then agreed, as did 14 further kinds of a view's column.

@@ -153,7 +153,7 @@ Only the last was built, in bdf37cb7. An old phone that only queues is now never
 
 ### What an earlier level has dropped
 
-The same fault remains against the horizon that the rise inherits. Here is the argument that no leader can end it and still serve old phones. It has had no second reader.
+The same fault remains against the horizon that the rise inherits. Here is the argument that no leader can end it and still serve old phones. A second model [refuted two of its steps](#a-second-reading-of-that-argument).
 
 Take a strand that level 3 has run for some months, and a phone of level 2, or a paused one of level 3. The phone's next message has a write under the key K, and the position P, which is past the horizon.
 
@@ -164,6 +164,19 @@ The message is the same in both: it has no mark, and no date or a false one. So 
 So a leader that never pays twice in the first run refuses in the second, and that is the ordinary payment of any old phone in any strand of that age. Devices could then no longer be upgraded in any order while commits go on.
 
 The two known issues about `spent` at the rise are the same choice, made the other way where the false case needs no rollback. We found no evidence that would narrow them further. A member that joined within two lives of the rise can have had no key dropped, but only clocks show that.
+
+### A second reading of that argument
+
+**Its core holds.** The leader gets the same message and has the same pages in both runs, if the phone keeps no copy and is not upgraded. So it must refuse some true first payment, or pay some repeat twice.
+
+| Step | Verdict |
+|---|---|
+| "The phone has stored nothing more", so upgrading can't help | **False.** Every release since the first has stored each queued write's date, by the phone's clock. An upgraded outbox sent it, and the leader ignored it, since that clock may be wrong. So the repeat paid twice even after an upgrade. A date can only refuse, so it now counts, if that clock has since passed the horizon's time (`TestAnUpgradedPhonesOwnDateShowsThatItsRepeatIsOld`). A clock that was a month behind and has been put right costs a true write `spent` |
+| The cure refuses old phones altogether | **Not shown.** The two runs cover only a write that was queued before the rise. If positions leapt at the rise, a later position would show a later write, clocks permitting. That would cost each old phone one backlog, and one with no copy a read too. It was not built, since a refused payment on every old phone is far commoner than this fault |
+| It holds for any old phone | Shown only for one with no copy. In the first run a copy is of the lost commits, which its checksum shows. But that reaches the voters apart from the write, and the phone copies afresh, so the leader would have to hold the write back for it. Not built |
+| The device's last queued commit shows that it was in touch | No refutation. That may be the start of the same old backlog |
+
+Reading found no way past the held horizon. One who pays on the same day of each month has no slack, though: 31 days is the most that a payment holds it for.
 
 ## Costs
 

@@ -124,6 +124,8 @@ The earlier guards had asked whether the *write* had been sent to a confirmed le
 | Drop a word that comes too soon | A phone that changes networks amid a payment would wait for a check, 1.35 s or more |
 | Keep it until the round, which is out anyway | Chosen |
 
+A second reader measured a woken phone's payment on the virtual clock, eight times with the rule and eight without. Each took 161 ms, and six of each eight took 6 packets. The others took 22 to 27, in both forms. Reading found no hang: a word that waits ends with its search, and the write is then in doubt.
+
 ## What is left
 
 - **Little could be deleted.** Older phones, first contact and devices that stay all need sessions, with their resends and searches. The change adds about 1,900 lines.

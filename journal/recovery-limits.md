@@ -140,6 +140,31 @@ The prototype held back the list of a folder that had been restored. A disk that
 
 The old test of this fault runs with no relay at all, so it went on passing with the fix. The new ones use real relays. A recovery key's invitation used to be published for the second in which it expires, and no longer is, since a relay that has seen the key could read that record.
 
+### What a second reader broke
+
+| Fault | Fix |
+|---|---|
+| A relay that was silent for a recovery's first 5 s was never asked again. Once it was back, its word that the voter was gone let the recovery go on, and a running newcomer's commit was lost with no word | The last look reads every list again. A dead relay makes that 5 s longer |
+| With a wiped relay the recovery succeeded, and said nothing of having found no list. The manual gave no limit | The result names each silent storage device of which it found none |
+
+A refusal was weighed for the second. But every strand whose relays or voters aren't upgraded would meet it, and waiting would never end it, as with [a voter that its relays call gone](#a-running-voter-that-its-relays-call-gone). A list that is merely out of date still looks whole.
+
+**What held,** on real relays over the simulated network: an idle voter files again at a relay that has been wiped, also after its own restart, and the lists serve 22 admins. Reading found nothing in a list for a relay that lacks the strand's id, nor a way to one for a removed admin or a confined member. A former member that has a relay's files can read them, which the manual now says. Pools and real older programs were not tried.
+
+**At scale,** with three hosts of 25,000 strands and one relay's board in one process, in one run on busy cores. Each strand also has two ordinary records.
+
+| Devices in a list | A host files, after the relay's restart | Lists refused | The relay's file | Its board is locked to rewrite that for |
+|---|--:|--:|--:|--:|
+| No lists | 13 MB | | | |
+| 5 | 22 MB | 0 | 31 MB | 0.2 s |
+| 15 | 31 MB | 21% | 45 MB | 0.26 s |
+
+**Left as it is.**
+
+- A few large hosts get only three quarters of the room, and a deleted strand's list stays for 400 days. Such a pool needs more than three relays.
+- Lists are filed again amid the records by which hosts are found, so the last of those comes about twice as late.
+- `recover --from --remove THIEF` takes no copy from that device, but still reads its list. So a thief with an altered program could stop each try by listing fresh strangers. This is by reading.
+
 ## A thief who keeps the old majority running
 
 A member that has not yet followed opens the admin's link, and its voters answer that this admin has been removed. That is also what it hears when a former admin sends it a link while the true strand works, and [refusing that](consent.md#who-can-say-that-a-recovery-is-true) is what keeps its writes from that admin.

@@ -115,5 +115,6 @@ The guarantees also ended that risk when any relay had heard from the node. The 
 The tests fail with each of the simulator's four plants. Reading found no way to speak after a seal, to lose an acknowledged entry while following in doubt, or for a stranger to evict or swap a register.
 
 **A bad byte in a relay's file** ended its reading, and so took every register and mark back as a rollback would. It now reads on from the next whole record. The damaged one may have been any register's swap, so those before it are dropped, and their devices wait as for a lost deposit. A last record that is only cut short had no receipt, and drops none. A mark whose own latest record is the damaged one still goes back.
+A second reader found that the search for the next record also looked inside the damaged one, whose content is its publisher's to choose. After a torn write, a stranger's record could so put an earlier mark in another device's place (`TestARecordsContentIsNotReadAsAnotherRecord`). The search now passes over as much as the header claims. Damage to that very length can still lead it inside.
 
 **Left as it is.** A run of the last release forgets unspent deposits, and so doesn't warn of them after `vouch`. A start that has spent its seal at only some relays loses it at the next reboot, and then needs the other voters.
