@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -25,6 +26,9 @@ const (
 type slowErasureError string
 
 func (e slowErasureError) Error() string { return "erasing from " + string(e) + " is slow" }
+
+// withoutMerge ends a run whose merge may have kept deleted words. It is no table's name, and the next run merges nothing.
+const withoutMerge slowErasureError = "a merged index"
 
 // SlowErasures names such a table for each time that a program was stopped: first to count its leaves, and then to merge them.
 type SlowErasures []string
@@ -75,6 +79,9 @@ func mayMerge(program []byte) bool {
 // beginErasures follows the start of a program's transaction.
 func (c *conn) beginErasures(program []byte) error {
 	e, stops := &c.erasures, c.budget.SlowErasures
+	if slices.Contains(stops, string(withoutMerge)) {
+		return nil
+	}
 	if c.budget.Elapsed == 0 && len(stops) < maxSlowErasures {
 		e.program = program
 	}
@@ -117,7 +124,7 @@ func (c *conn) secureLeaves(index string) (int, error) {
 func (c *conn) finishErasures() error {
 	for _, index := range c.erasures.merged {
 		c.watchdog.extend(mergeTime * c.budget.Time)
-		if err := c.exec(searchCommand(index, "optimize")); err != nil {
+		if err := c.mergeToTop(index); err != nil {
 			return err
 		}
 		if err := c.exec(rankedCommand(index, "secure-delete"), int64(1)); err != nil {
@@ -125,4 +132,72 @@ func (c *conn) finishErasures() error {
 		}
 	}
 	return nil
+}
+
+// mergeToTop leaves an index no mark of a plain deletion, or stops the run. Such a mark holds the deleted word, and FTS5 drops it
+// only in a merge to the top level. Its optimize aims there unless all segments share a level, which may have empty ones above it.
+func (c *conn) mergeToTop(index string) error {
+	// A merge of no pages writes what is pending, and has FTS5 read its record of the levels afresh.
+	if err := c.exec(rankedCommand(index, "merge"), int64(0)); err != nil {
+		return err
+	}
+	l, err := c.levelsOf(index)
+	if err == nil && l.segments > 1 && l.onLowest == l.segments && l.lowest < l.count-1 {
+		record := slices.Concat(l.record[:l.countAt], []byte{byte(l.lowest + 1)}, l.record[l.countAt+1:]) // FTS5 reads no further levels
+		err = c.editShadow("UPDATE "+shadowTable(index, leavesSuffix)+" SET block = ? WHERE id = ?", record, levelsRow)
+	}
+	if err == nil {
+		err = c.exec(searchCommand(index, "optimize"))
+	}
+	if err == nil {
+		l, err = c.levelsOf(index)
+	}
+	// FTS5 may have merged all below the top by itself, or begun to, and it doesn't merge a lone segment again.
+	if err == nil && !l.atTop() {
+		c.erasures.slow, err = withoutMerge, withoutMerge
+	}
+	return err
+}
+
+// levelsRow, among an index's leaves, has FTS5's "structure record".
+const levelsRow int64 = 10
+
+// levels is the start of that record. Its zero value stands for one that can't be read.
+type levels struct {
+	record []byte
+	// count is the byte at countAt.
+	count, countAt int
+	// lowest is the first level that has any of the segments, and onLowest how many.
+	segments, lowest, onLowest int
+}
+
+func (l levels) atTop() bool {
+	return l.record != nil && (l.segments == 0 || l.segments == 1 && l.lowest == l.count-1)
+}
+
+func (c *conn) levelsOf(index string) (levels, error) {
+	rows, err := c.query("SELECT block FROM "+shadowTable(index, leavesSuffix)+" WHERE id = ?", levelsRow)
+	if len(rows) == 0 {
+		return levels{}, err
+	}
+	const cookie, secondFormat = 4, "\xff\x00\x00\x01"
+	l := levels{countAt: cookie}
+	if l.record, _ = rows[0][0].([]byte); len(l.record) > cookie && bytes.HasPrefix(l.record[cookie:], []byte(secondFormat)) {
+		l.countAt += len(secondFormat)
+	}
+	if len(l.record) <= l.countAt || l.record[l.countAt] >= 0x80 {
+		return levels{}, nil
+	}
+	at := l.countAt
+	next := func() (value int) {
+		value, at = readVarint(l.record, at)
+		return value
+	}
+	l.count, l.segments, _ = next(), next(), next() // the last counts the leaves ever written
+	for ; l.lowest < l.count; l.lowest++ {
+		if _, l.onLowest = next(), next(); l.onLowest > 0 { // the first counts those that a merge has begun on
+			break
+		}
+	}
+	return l, nil
 }

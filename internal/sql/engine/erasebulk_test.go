@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 )
 
@@ -39,12 +40,39 @@ func TestManyRowsLeaveASearchIndexByOneMergeAndLeaveNoWord(t *testing.T) {
 				}
 				s.exec("INSERT INTO words(words, rank) VALUES ('integrity-check', 1)")
 				s.want(`SELECT (SELECT count(*) FROM words('z')), (SELECT count(*) FROM words('kept*')), v FROM words_config WHERE k = 'secure-delete'`, "1000|1000|1")
-				for n, page := range s.head.Changes.Pages {
-					if bytes.Contains(page[:], []byte("secret")) {
-						t.Fatal("page", n, "has a deleted word")
-					}
-				}
+				wantNoSecret(s)
 			})
 		}
+	}
+}
+
+func wantNoSecret(s *testStrand) {
+	s.t.Helper()
+	for n, page := range s.head.Changes.Pages {
+		if bytes.Contains(page[:], []byte("secret")) {
+			s.t.Fatalf("page %d has a deleted word", n)
+		}
+	}
+}
+
+// FTS5 moves old segments down to the level of a larger new one, and leaves their levels empty.
+func TestAnEditOfAllRowsLeavesNoWordInASearchIndexWithEmptyLevels(t *testing.T) {
+	const fill = "INSERT INTO words(rowid, body) SELECT value, 'a b c d e f g h i j k l m n o p q r s t u v w x y z secret' || value FROM generate_series"
+	// With a crisis at two segments, FTS5 has merged them in its own way before the commit.
+	for crisis, merges := range map[int]bool{16: true, 2: false} {
+		t.Run(fmt.Sprint(crisis), func(t *testing.T) {
+			s := newStrand(t, "CREATE VIRTUAL TABLE words USING fts5(body)")
+			for n := range 20 {
+				s.exec(fmt.Sprintf("%s(%d, %d)", fill, 30*n+1, 30*n+30))
+			}
+			s.exec(fmt.Sprintf("INSERT INTO words(words) VALUES ('optimize'); INSERT INTO words(words, rank) VALUES ('crisismerge', %d)", crisis))
+			o := s.submit(admin, script(t, "UPDATE words SET body = replace(body, 'secret', 'struckout')"))
+			if must(t, o.Err); len(o.SlowErasures) == 0 || slices.Contains(o.SlowErasures, string(withoutMerge)) == merges {
+				t.Errorf("it was stopped for %q", o.SlowErasures)
+			}
+			s.exec("INSERT INTO words(words, rank) VALUES ('integrity-check', 1)")
+			s.want(`SELECT (SELECT count(*) FROM words('struck*')), v FROM words_config WHERE k = 'secure-delete'`, "600|1")
+			wantNoSecret(s)
+		})
 	}
 }
