@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/sql/sqltext"
 	"github.com/strandline/strandline/internal/transactions/txn"
 )
 
@@ -31,6 +32,9 @@ func (t *transaction) Run(ctx context.Context, s programs.Statement) (*programs.
 	}
 	if t.options.Level == txn.Fresh && len(t.texts) == t.local.Statements() && len(t.texts) < maxTexts {
 		t.texts = append(t.texts, s.SQL)
+	}
+	if t.old != nil && sqltext.ShapeOf(s.SQL).Explain {
+		t.old.explains = true
 	}
 	if t.ran = true; t.speculation == nil {
 		return t.runPlainly(ctx, s)

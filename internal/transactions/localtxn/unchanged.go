@@ -22,6 +22,8 @@ type oldRead struct {
 	needs     uint64
 	began     time.Time
 	confirmed bool
+	// explains says that it has run an EXPLAIN, whose bytecode a voter doesn't compare.
+	explains bool
 }
 
 // beginOldRead gives the read the replica's state if that stays short of a read index, and reports whether it did.
@@ -62,7 +64,7 @@ var errReadAgain = failure.New(failure.SnapshotExpired, "the replica has caught 
 func (t *transaction) finishOldRead(ctx context.Context, succeeded bool) (txn.Receipt, error) {
 	m, old := t.manager, t.old
 	// A read of no table can only be meant to wait for the replica.
-	checkable := succeeded && !t.local.Wrote() && !t.local.UsedPosition() && len(t.local.Tables()) > 0
+	checkable := succeeded && !old.explains && !t.local.Wrote() && !t.local.UsedPosition() && len(t.local.Tables()) > 0
 	t.Handle.Release() // or its snapshot would keep all the pages that the wait replaces
 	waiting, stop := context.WithCancel(ctx)
 	defer stop()

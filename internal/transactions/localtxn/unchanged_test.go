@@ -57,6 +57,7 @@ func TestAReadWaitsForTheReplicaUnlessAVoterWouldAnswerTheSame(t *testing.T) {
 		"a later query":  {credit, []string{balance, "SELECT sum(balance) FROM account"}, "[[100]][[210]]"},
 		"a column":       {"ALTER TABLE orders RENAME COLUMN note TO memo", []string{"SELECT * FROM orders"}, "[]"},
 		"an old error":   {"CREATE TABLE later(n)", []string{balance, "SELECT * FROM later"}, "[[100]][]"},
+		"bytecode":       {"CREATE INDEX rich ON account(balance)", []string{"EXPLAIN SELECT id FROM account WHERE balance = 1"}, ""},
 		"the position":   {credit, []string{"SELECT strand_position() > 0 FROM account WHERE id = 1"}, "[[1]]"},
 		"a read of none": {credit, []string{"SELECT 1"}, "[[1]]"},
 	} {
@@ -70,6 +71,9 @@ func TestAReadWaitsForTheReplicaUnlessAVoterWouldAnswerTheSame(t *testing.T) {
 					}
 				})
 				time.AfterFunc(time.Second, func() { w.starved.Store(false) })
+				if c.want == "" { // it is SQLite's own business
+					return
+				}
 				w.reads(c.want, txn.Stamp{Position: old + 1}, c.asks...)
 			})
 		})
