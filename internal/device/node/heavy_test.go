@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/commit/outbox"
@@ -47,6 +49,36 @@ func TestAPhoneTakesAWideWriteAsItsChangeAndKeepsNoneOfItInMemory(t *testing.T) 
 		phone.crash()
 		phone.start()
 		phone.wantCount(strand.Stale, 4)
+	})
+}
+
+func TestAPhoneWhoseDiskRefusesAWideWriteCopiesThePages(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		founder, phone := c.devices[0], c.devices[1]
+		var copying, refused atomic.Bool
+		phone.inject(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWriteAt && op.Offset > 10*megabyte && strings.Contains(op.Path, "pages") && !refused.Swap(true) {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})
+		phone.wantCount(strand.Fresh, 0)
+		watcher := phone.strand().Watch()
+		defer watcher.Close()
+		c.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			if e := new(wire.Envelope); from == phone.id && wire.Unmarshal(message, e) == nil && e.GetCall().GetPages() != nil {
+				copying.Store(true)
+			}
+			return oneWay, false
+		})
+		founder.mustExec(increment, "INSERT INTO t SELECT 0, zeroblob(1000000) FROM generate_series(1, 70)")
+		founder.mustExec("UPDATE t SET n = 2 WHERE pad IS NULL")
+		if c.converge(2, phone); !refused.Load() || !copying.Load() || phone.warnsOf("damaged") {
+			c.Fatal("refused:", refused.Load(), "copied:", copying.Load(), "and warns", phone.strand().Status().Warnings)
+		}
+		phone.crash()
+		phone.start()
+		phone.wantCount(strand.Stale, 2)
 	})
 }
 
