@@ -91,3 +91,6 @@ The sixty each counted their own payments, at once, three times at intervals of 
 | The next two | 0.11 s | 0.15 s | 0 |
 
 A read whose answer has changed still waits for the photo, and so does a live query.
+
+A second reader compared 38 kinds of read from behind with the same on a current replica: views, pragmas, the catalog, a search's rank, the sign of zero, errors, and writes among the statements.
+One differed. A voter doesn't compare the bytecode of an `EXPLAIN`, so it confirmed that of an old schema. Such a read now waits.

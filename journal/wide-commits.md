@@ -49,3 +49,21 @@ Deleting 5,000 of 100,000 notes was `too_large`. That had nothing to do with del
 
 The first version waited for four rewrites a leaf, on a guess of 30 µs for each, and charged all runs to one budget. They took 0.7, 2.1 and 1.4 s, and it was still refused. Now they take 0.45, 0.7 and 1.6 s, and the run in its place is only the last.
 A program can cause a merge only by rewriting as many leaves within its 5 s, so the merge gets 20. By that arithmetic an index of much over 100 MB never gets so far, and a large deletion from it is still `too_large`.
+
+## What a second reader found
+
+**A merge could keep deleted words.** A plain deletion leaves a mark that holds the word, and FTS5 drops those only in a merge whose output is on the top level. `optimize` aims there, unless all segments share a level.
+But FTS5 moves old segments down to the level of a larger new one, and keeps the emptied levels. So after an edit of all 600 rows of an optimized index, the old words were still in its pages, for any later member to read. Of 32 random histories, 7 showed it.
+
+| Option | Why not, or why |
+|---|---|
+| `optimize` twice | It leaves a lone segment alone |
+| `rebuild` | An index with no content can't, and one with external content would change to match that |
+| Add a row and delete it, for a second segment | It would have to suit every tokenizer and kind of content, and show in no counter |
+| Check the result, and otherwise run again without a merge | It is safe, but that very edit would be slow again |
+| **Do that, but first lower the count of levels in FTS5's record, if all segments share one** | It is one byte, and the merge then ends on the top |
+
+The slow way is left for a transaction in which FTS5 has merged everything below the top by itself, as it does with `crisismerge` at 2. It may then be `too_large`, as before. After the change, 80 random histories left no word.
+
+**What held.** With a voter and a member of `a54737ec` among five real processes, all had the same checksum after 72 MB of photos were rebuilt, and after each of four updates of 18,000 pages, around which a new member was killed.
+A phone whose disk refuses such an entry copies the pages. No leap is ever that wide.
