@@ -27,8 +27,8 @@ type slowErasureError string
 
 func (e slowErasureError) Error() string { return "erasing from " + string(e) + " is slow" }
 
-// withoutMerge ends a run whose merge may have kept deleted words. It is no table's name, and the next run merges nothing.
-const withoutMerge slowErasureError = "a merged index"
+// errUncleanMerge ends a run whose merge may have kept deleted words. It is no table's name, and the next run merges nothing.
+const errUncleanMerge slowErasureError = "a merged index"
 
 // SlowErasures names such a table for each time that a program was stopped: first to count its leaves, and then to merge them.
 type SlowErasures []string
@@ -79,7 +79,7 @@ func mayMerge(program []byte) bool {
 // beginErasures follows the start of a program's transaction.
 func (c *conn) beginErasures(program []byte) error {
 	e, stops := &c.erasures, c.budget.SlowErasures
-	if slices.Contains(stops, string(withoutMerge)) {
+	if slices.Contains(stops, string(errUncleanMerge)) {
 		return nil
 	}
 	if c.budget.Elapsed == 0 && len(stops) < maxSlowErasures {
@@ -154,7 +154,7 @@ func (c *conn) mergeToTop(index string) error {
 	}
 	// FTS5 may have merged all below the top by itself, or begun to, and it doesn't merge a lone segment again.
 	if err == nil && !l.atTop() {
-		c.erasures.slow, err = withoutMerge, withoutMerge
+		c.erasures.slow, err = errUncleanMerge, errUncleanMerge
 	}
 	return err
 }

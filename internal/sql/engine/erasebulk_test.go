@@ -67,7 +67,7 @@ func TestAnEditOfAllRowsLeavesNoWordInASearchIndexWithEmptyLevels(t *testing.T) 
 			}
 			s.exec(fmt.Sprintf("INSERT INTO words(words) VALUES ('optimize'); INSERT INTO words(words, rank) VALUES ('crisismerge', %d)", crisis))
 			o := s.submit(admin, script(t, "UPDATE words SET body = replace(body, 'secret', 'struckout')"))
-			if must(t, o.Err); len(o.SlowErasures) == 0 || slices.Contains(o.SlowErasures, string(withoutMerge)) == merges {
+			if must(t, o.Err); len(o.SlowErasures) == 0 || slices.Contains(o.SlowErasures, string(errUncleanMerge)) == merges {
 				t.Errorf("it was stopped for %q", o.SlowErasures)
 			}
 			s.exec("INSERT INTO words(words, rank) VALUES ('integrity-check', 1)")
