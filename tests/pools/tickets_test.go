@@ -69,7 +69,7 @@ func TestHandingARecoveredStrandToAPoolWhoseHostsAllRefuseFails(t *testing.T) {
 		w.within(replaceAfter, "the hosts vote", w.whole)
 		admin.start()
 		time.Sleep(time.Minute)
-		must(must(admin.Strand("s0")).Query(w.Context(), strandline.SQL("SELECT n FROM t"))) // so that the recovery lacks nothing
+		must(must(admin.Strand("s0")).Query(w.Context(), strandline.SQL("SELECT 1"))) // so that the recovery lacks nothing
 		s, creator, mend := must(admin.Strand("s0")), node.Unwrap(admin.Node).Device(), admin.cutOff()
 		must(s.Recover(w.Context(), w.hosts[0].id, w.hosts[1].id, w.hosts[2].id))
 		for _, host := range w.hosts {

@@ -50,7 +50,10 @@ func (a Audit) Replicas(ctx context.Context, replicas []DB) (Ledger, rig.Verdict
 
 func (a Audit) compare(ctx context.Context, replicas []DB) (first Ledger, differing []Ledger, v rig.Verdict, err error) {
 	for i, db := range replicas {
-		l, err := ReadLedger(ctx, db)
+		var l Ledger
+		if _, err = db.Query(ctx, Statement{SQL: "SELECT 1"}); err == nil { // which waits for the replica, as an unchanged ledger would not
+			l, err = ReadLedger(ctx, db)
+		}
 		if err != nil {
 			return first, nil, v, fmt.Errorf("replica %d: %w", i+1, err)
 		}

@@ -16,6 +16,7 @@ type readings struct {
 
 func (r *readings) Query(_ context.Context, query Statement) (rows [][]any, _ error) {
 	switch l := r.ledgers[0]; {
+	case query.SQL == "SELECT 1":
 	case query.SQL == countEntries.SQL:
 		rows = append(rows, []any{int64(len(l.Entries))})
 	case strings.Contains(query.SQL, "FROM ledger"):

@@ -155,7 +155,11 @@ func (b *books) repeatKeys(ctx context.Context) error {
 
 // audit compares one node's ledger with all that the clients were told. The load must have ended.
 func (b *books) audit(ctx context.Context, on *devnet.Process) error {
-	reply, err := on.Client().DB(strandName, client.Fresh).Batch(ctx, "", client.SQL(`SELECT n FROM total`), client.SQL(`SELECT id FROM ledger`))
+	db := on.Client().DB(strandName, client.Fresh)
+	if _, err := db.Exec(ctx, "SELECT 1"); err != nil { // which waits for the replica, as an unchanged ledger would not
+		return fmt.Errorf("wait for the replica of %s: %w", on.Name, err)
+	}
+	reply, err := db.Batch(ctx, "", client.SQL(`SELECT n FROM total`), client.SQL(`SELECT id FROM ledger`))
 	if err != nil {
 		return fmt.Errorf("read the ledger on %s: %w", on.Name, err)
 	}
