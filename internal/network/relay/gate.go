@@ -61,6 +61,8 @@ type asker struct {
 	visits []*visit
 	// passedAt is when an ask of its last went on. It was first refused since its last admission at refusedSince, and last at refusedAt.
 	passedAt, refusedSince, refusedAt time.Time
+	// seniorAt is when it was let in after having been refused for longer than a payer waits.
+	seniorAt time.Time
 }
 
 // host is its part as one that is asked.
@@ -202,6 +204,9 @@ func (t *turn) isRepeat(v *visit, f *hop.Frame) bool {
 // letIn admits a visit with its first asks. Their mark follows the first wherever that waits.
 func (t *turn) letIn(v *visit, asks ...hop.Frame) {
 	v.at, v.open, v.held = t.now, true, nil
+	if since := v.from.refusedSince; !since.IsZero() && t.now.Sub(since) > timing.Search {
+		v.from.seniorAt = t.now
+	}
 	v.from.passedAt, v.from.refusedSince = t.now, time.Time{}
 	v.to.count++
 	v.to.markedAt = t.now

@@ -251,6 +251,33 @@ func TestAPatientVisitorIsNotStarvedByFreshOnes(t *testing.T) {
 	})
 }
 
+func TestALateVisitorGoesFirstAtASecondHostOnlyAfterALongRefusal(t *testing.T) {
+	for _, refusedFor := range []time.Duration{timing.Search / 4, 2 * timing.Search} {
+		withRelay(t, Config{}, func(t *testing.T, r *rig) {
+			first, second, late, fresh := r.host("first"), r.host("second"), r.visitor("late"), r.visitor("fresh")
+			comeBackTo := func(h *testHost) {
+				call := h.call()
+				call.Class = hop.Feed
+				late.offer(call)
+			}
+			for began := time.Now(); time.Since(began) < refusedFor; time.Sleep(timing.GrantLife / 2) {
+				first.grant(0)
+				comeBackTo(first)
+			}
+			time.Sleep(timing.RelayWord + timing.LineWait)
+			if comeBackTo(first); len(first.callers()) != 1 {
+				t.Fatal("it was not let in once the grant had lapsed")
+			}
+			second.grant(0)
+			comeBackTo(second)
+			fresh.offer(second.call())
+			if callers := second.grant(1); len(callers) != 1 || (callers[0] == late.device) != (refusedFor > timing.Search) {
+				t.Errorf("the wrong one went first after a refusal of %v", refusedFor)
+			}
+		})
+	}
+}
+
 func TestAFullLinkRefusesNewcomersButNotStorage(t *testing.T) {
 	const rate = 50_000
 	withRelay(t, Config{Bandwidth: rate}, func(t *testing.T, r *rig) {

@@ -19,7 +19,8 @@ const (
 
 // The ranks of visitors, best first.
 const (
-	// underWay has just had an ask passed to some host, whose work is wasted unless this one follows.
+	// underWay has just had an ask passed to some host, whose work is wasted unless this one follows. One that yields is late
+	// already, and would take a fresh payer's turn at each host for the one that it got at any. It counts only if it is a senior.
 	underWay = iota
 	fresh
 	returning
@@ -54,7 +55,7 @@ func (l *line) crowds(v *visit) bool { return l.sources[v.source] > fairPlaces }
 
 func (l *line) rank(v *visit, now time.Time) (rank int) {
 	switch {
-	case now.Sub(v.from.passedAt) < timing.SlowResend:
+	case now.Sub(v.from.passedAt) < timing.SlowResend && !v.held[0].Yields(), now.Sub(v.from.seniorAt) < timing.Visit:
 		rank = underWay
 	case now.Sub(v.from.refusedAt) < timing.Search || v.held[0].Yields():
 		rank = returning
