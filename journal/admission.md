@@ -185,6 +185,18 @@ A second reader found no lost write and no wrong answer: none of the rules touch
 - A jam is told to a device, and not to a pair. So one strand whose own frames queue at a capped relay makes that host's other voters leave it too, or back off there. A relay that lies can do the same, but could as well drop their packets.
 - A relay remembers a host's silence until the next ask, however late that is. Visitors are then told for a second that it is slow, though it may have died since it spoke.
 
+That crowd's share still had a tail: 0.37, 0.40 and 0.50 in 41 runs, against a median of 0.66 and a limit of 0.32. A host that is idle while the others refuse lets many in, whose payments all come once those open up.
+
+| Nine crowds of 250 a second each | Share |
+|---|---|
+| As it was | 0.37 to 0.74 |
+| The pace grows by 1% an interval while all its turns are used | 0.56 to 0.73 |
+| The pressure starts at one long wait | 0.63 to 0.77 |
+| Voters are spared for 4 s, not 2 | 0.59 to 0.78 |
+| **One that comes back goes first at no second host, unless it was refused for 4 s** (tried without that exception) | 0.67 to 0.79 |
+
+With the last, 36 whole tests gave a median of 0.71, and 0.43, 0.49 and 0.51 at worst. So the tail has moved, and has not gone. Every share after a fault was 0.97 or more in all 77.
+
 ## What it replaced
 
 The relay's turnstile, the word that a host is swamped, and the courier's longer search at a crowded relay.
