@@ -154,7 +154,7 @@ The limit of 90% was set as if the share were a little over half. The fix belong
 
 ## What a second reader found
 
-**The rounds that follow dried-up work can empty the reserve.** Each lull now takes up to four rounds from it, where it took one, and it gains one every 2 s. Unlike a mild doubt, they ignore the part that is kept for a severe one.
+**The rounds that follow dried-up work could empty the reserve.** Each lull took up to four rounds from it, where it took one, and it gains one every 2 s. Unlike a mild doubt, they ignore the part that is kept for a severe one.
 In the package's model, ten minutes of bursts were followed by a leader 400 ms slower, with two commits a second and devices waiting. Each row is five seeds.
 
 | Bursts | Rounds in reserve, before and now | Seconds until the lead moves, before and now |
@@ -164,7 +164,7 @@ In the package's model, ten minutes of bursts were followed by a leader 400 ms s
 | 100 a second for 1 s, every 3 s | 128, 27 | 2, 2 |
 | 400 a second for 0.5 s, every 5 s | 128, 62 | 2, 2 |
 
-The fix is to take the further rounds only while over half of the reserve is left, with which every row took 2 s again. It is not in this build. It changes when voters ping, so it waits for a whole run of the network's tests. `TestBurstsOfWorkLeaveRoundsForALeaderThatSlows` expects the fault.
+The fix is to take the further rounds only while over half of the reserve is left. Every row then takes 2 s again, which `TestBurstsOfWorkLeaveRoundsForALeaderThatSlows` guards.
 
 **A stall as work ends can now cost an election.** A leader that stalls for up to 1 s shows no severe gain in 20 seeds. One of 1.5 s does in 7, and one of 2 s in all, much as before. But a follower now acts on that without an append, for as long as it watches the leader. No such election was run.
 

@@ -215,7 +215,7 @@ func (p *Panel) watchWork(now time.Time) {
 		p.paid, p.overdue = now, time.Time{}
 	case !p.overdue.IsZero() && now.After(p.overdue):
 		p.owed, p.overdue = max(p.owed, 1), time.Time{}
-		if gap < time.Second {
+		if gap < time.Second && p.spare.TokensAt(now) > reserve/2 { // or work that comes in bursts would use it all up
 			p.overdue = now.Add(gap)
 		}
 	}

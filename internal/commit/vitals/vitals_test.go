@@ -468,7 +468,6 @@ func TestALeaderThatSlowsDuringALullIsFoundOut(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/flaky-tests.md.
 func TestBurstsOfWorkLeaveRoundsForALeaderThatSlows(t *testing.T) {
 	w := newWorld(3, 1)
 	for range 150 {
@@ -482,7 +481,7 @@ func TestBurstsOfWorkLeaveRoundsForALeaderThatSlows(t *testing.T) {
 		}
 		w.commit(2, 500*ms)
 	}
-	if w.moves > 0 {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	if w.moves == 0 {
+		t.Error("it still leads after 5 s")
 	}
 }
