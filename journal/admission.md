@@ -7,7 +7,7 @@
 Lateness multiplied a payment's packets by three to six. Full queues then dropped single packets, so the capacity went on payments that never finished, and the usual load kept it so.
 [Letters](../docs/formats/visits.md) made a payment cheaper, and both tests of collapse passed with them alone. But that only moved the edge. With hosts that read 30% more slowly, or relays of 0.56 Mbit/s, twice the usual load ended as before.
 
-Figures marked *model* are from the virtual clock of `tests/relays`: three hosts, 48 strands, and 1,200 phones that start afresh to pay. *Goodput* is payments answered within a second, per second. Each is one run, and runs of one build differ by about 15%.
+Figures marked *model* are from the virtual clock of `tests/crowds`: three hosts, 48 strands, and 1,200 phones that start afresh to pay. *Goodput* is payments answered within a second, per second. Each is one run, and runs of one build differ by about 15%.
 
 | Model, with letters | Without admission | With |
 |---|---|---|

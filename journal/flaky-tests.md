@@ -170,3 +170,8 @@ The fix is to take the further rounds only while over half of the reserve is lef
 
 **What held,** by reading. A trickle of verdicts draws at most one probe for each voter in 1.5 s, and those count among a visit's 16 messages, so the bound on its packets stands. They also go to busy voters, and for queued writes.
 A lone payment on a path of 700 ms sent the same probes as before. The further rounds, the challenges and `offerToMoreMemory` all end by themselves within seconds, so an idle strand stays silent.
+
+## Tests on the real clock beside crowds
+
+`TestAMajorityMovesToANewRelayWithoutRestarting` takes 18 s of its minute, and passed 84 times alone. With its whole package on two threads it took 29 to 63 s, and failed 2 runs of 8.
+The three tests of crowds kept those threads busy. They have moved unchanged to `tests/crowds`, and so to a process of their own.

@@ -1,6 +1,6 @@
 //go:build !race
 
-package relays_test
+package crowds_test
 
 import (
 	"context"
