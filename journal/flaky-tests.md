@@ -116,6 +116,15 @@ A device doesn't repeat an answered probe for 1.5 s, which in a quarter of the r
 But that try was the outbox's, whose pauses had grown past a second. So the lead moved only if something else happened to wake the strand, which took 48 s there. The leader now tries for 3 s.
 With an absence of 20 s the test failed 1 run of 3 before, and none of 30 after.
 
+## A hand-over that failed after it had been done
+
+`TestADrainNamesAGuestWhoseHistoryWasGivenUp` failed as `SetPool` followed a recovery: "the host did not answer". Three hosts were running, so we suspected the mesh. A trace of the offers showed that only the two dead ones were silent.
+The admin's device goes by the table that it read at the start, a minute earlier. That still had the dead hosts as well. It left out the two spare ones, probably as slow, since their last reports had waited for the pool's election; we did not print their lag.
+While the device spent 12 s on the dead hosts, the surviving host gave the strand both spare ones. The device then reported that it lacked hosts. A move noticed another's work only when an invitation was refused, and here none had been made.
+
+Now a move whose offers have all failed reads the guest again, and fails only if that still needs a host. Before, 1 run of 287 failed. After, none of 2,100 did, and 3 of them took the new path.
+`TestUnansweredOffersFailAHandOverOnlyIfTheStrandStillLacksHosts` forces the order, and failed 10 runs of 10 before. Reading the table again would also save the 12 s, and has not been tried.
+
 ## A mutex that stopped the virtual clock
 
 `TestWhatARestartFoundOutlastsTheKernelsCache` hung once on a loaded machine. Pebble's `Close` holds its mutex while a failing sync is tried again, and the goroutine that Pebble starts for its tables' statistics had not yet run.

@@ -172,8 +172,24 @@ func (m *move) appoint(ctx context.Context, p Pool, hosts []ids.Device) error {
 			return unrevoked
 		}
 	}
+	if m.isSupplied(ctx, p) {
+		return nil
+	}
 	m.refusal = failure.New(failure.NoQuorum, "none of the pool's hosts has taken the strand: %v", err)
 	return m.refusal
+}
+
+// isSupplied reports whether the guest needs no further host. The offers to silent hosts take long enough for another
+// device's move to have found it some, and no invitation fails for that while none is redeemed.
+func (m *move) isSupplied(ctx context.Context, p Pool) bool {
+	ctx, cancel := context.WithTimeout(ctx, timing.Patience)
+	defer cancel()
+	if m.guest.Refresh(ctx) != nil {
+		return false
+	}
+	g := m.guest.AsGuest()
+	g.Bytes = m.bytes
+	return g.Pool == p.ID && len(p.Next(g, m.shed).Appoint) == 0
 }
 
 func (m *move) offer(ctx context.Context, p Pool, host ids.Device, l invite.Link) error {
