@@ -719,8 +719,8 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | The store's tests sleep for a nanosecond after they open one, so that on a virtual clock Pebble's start has finished | As strict. No fault or check changed. They no longer race Pebble's start against a failing `Close`, which by reading hangs only on a virtual clock |
 | CI prints its reasons for failing last, and the browser's budgets give their figures when they fail | As strict. A step that did not run still fails the run, and the budgets are the same |
 | The courier's `slow_link.txt` and `busy.txt` gained stories | Stricter. No earlier line changed |
-| On one thread, the readers of `TestADismissedWriteDoesNotVanishFromARead` pause for a millisecond after each read. They had starved the sockets, and it ran out of time in 2 runs of 2. With more threads it is unchanged. Taking the snapshot before the outbox was planted: it fails 5 runs of 18 on four threads, and none of 3 on one | Not yet read |
-| The tests of `strandlab` give it a shorter `TMPDIR`, with no test's name in it | Not yet read |
+| On one thread, the readers of `TestADismissedWriteDoesNotVanishFromARead` pause for a millisecond after each read. They had starved the sockets, and it ran out of time in 2 runs of 2. With more threads it is unchanged. Taking the snapshot before the outbox was planted: it fails 5 runs of 18 on four threads, and none of 3 on one | The same with two threads or more. On one it could only fail, and now passes without showing much |
+| The tests of `strandlab` give it a shorter `TMPDIR`, with no test's name in it | As strict: only the folder's name differs |
 
 ### Large strands
 
@@ -732,7 +732,7 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | The reads by which `payday`, `tallyfield` and `sizes` wait for a replica now ask for `strand_position()`, since an unchanged answer no longer waits | Those wait as they did. But the audits of `hammer`, `cold`, `nat`, `idle`, `overload`, `sizes` and `upgrade` could now pass a replica that had all the payments and was stuck at a later commit. They now run `SELECT 1` first, as does the pools' test that waits before a recovery, and the replica that `TestALatePaymentExcusesOnlyWhatItExplains` plays answers that with nothing. The simulator's reads all wait |
 | `strandlab faults` and its tests took a fresh read to show that a replica was whole, which it no longer does. So those checks had become weaker, and `TestALargeEntryCrossesASlowLinkOnce` failed. They now make the same read, and then wait for the replica with `SELECT 1` | As strict as before reads were checked with a voter: the same read is recorded, and the wait then covers a later read index |
 | The folder's format is now 4. `TestFlippedVersionIsDamageNotALaterFormat` flips that digit, where it flipped 3, and the store's test of a later format writes 5, where it wrote 4. Both demand the same | As strict. The first fails if no file has the line, and 5 is the next format, as 4 was |
-| `TestLeapsAreDenseOnlyForDevicesThatCanReadThem` ends with a busier spell, in which an older device returns at the start of a dense leap. The rest is as it was | Not yet read |
+| `TestLeapsAreDenseOnlyForDevicesThatCanReadThem` ends with a busier spell, in which an older device returns at the start of a dense leap. The rest is as it was | Stricter: it only adds a demand |
 | `TestAQueuedWriteWaitsForAnAbsentVoterThatCanLeadIt` has a second case, in which the voter is away for 20 s. The first, of 3 s, is as it was | Stricter |
 
 ### Level 4's form
