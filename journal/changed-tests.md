@@ -729,7 +729,7 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | `TestAPhoneCopiesThePagesOfAWriteThatItsMemoryMightNotHold` demanded a copy, and is now `TestAPhoneTakesAWideWriteAsItsChangeAndKeepsNoneOfItInMemory`. It has the same write and crash, adds a wide deletion, and demands no copy and under 1 MB of pages in memory. `TestAFollowerWhoseDiskRefusesAHeavyEntryNeverAppliesItInMemory` has the cases that still copy | Stricter where the disk works. But no test then had a node go on from a refused wide entry to a copy, since the other one stops at the replica's error. `TestAPhoneWhoseDiskRefusesAWideWriteCopiesThePages` now has the old write, crash and demands, on a disk that fails once |
 | `TestALargeProgramIsStoredInPartsAndSentWholeOrNotAtAll` gets the whole program by its id, where it took it from the list | As strict: the same bytes, from the call that now gives them |
 | The known issue `operator/search-index-refuses-a-large-delete` no longer shows, and is deleted. `TestManyRowsLeaveASearchIndexByOneMergeAndLeaveNoWord` demands the merge on a smaller index, with no limit of time | Right to delete: the script passed three times of three. The new test missed [words that survived some merges](wide-commits.md#what-a-second-reader-found), which `TestAnEditOfAllRowsLeavesNoWordInASearchIndexWithEmptyLevels` now covers |
-| The reads by which `payday`, `tallyfield` and `sizes` wait for a replica now ask for `strand_position()`, since an unchanged answer no longer waits | Those wait as they did. But the audits of `hammer`, `cold`, `nat`, `idle`, `overload`, `sizes` and `upgrade` could now pass a replica that had all the payments and was stuck at a later commit. They now run `SELECT 1` first, as does the pools' test that waits before a recovery, and the replica that `TestALatePaymentExcusesOnlyWhatItExplains` plays answers that with nothing. The simulator's reads all wait |
+| The reads by which `payday`, `tallyfield` and `sizes` wait for a replica now ask for `strand_position()`, since an unchanged answer no longer waits | Those wait as they did. But the audits of `hammer`, `cold`, `nat`, `idle`, `overload`, `sizes` and `upgrade` could now pass a replica that had all the payments and was stuck at a later commit. They now run `SELECT 1` first, as does the pools' test that waits before a recovery, and the replica that `TestALatePaymentExcusesOnlyWhatItExplains` plays answers that with nothing. The simulator's reads all wait. A third reader found that this change only adds a wait |
 | `strandlab faults` and its tests took a fresh read to show that a replica was whole, which it no longer does. So those checks had become weaker, and `TestALargeEntryCrossesASlowLinkOnce` failed. They now make the same read, and then wait for the replica with `SELECT 1` | As strict as before reads were checked with a voter: the same read is recorded, and the wait then covers a later read index |
 | The folder's format is now 4. `TestFlippedVersionIsDamageNotALaterFormat` flips that digit, where it flipped 3, and the store's test of a later format writes 5, where it wrote 4. Both demand the same | As strict. The first fails if no file has the line, and 5 is the next format, as 4 was |
 | `TestLeapsAreDenseOnlyForDevicesThatCanReadThem` ends with a busier spell, in which an older device returns at the start of a dense leap. The rest is as it was | Stricter: it only adds a demand |
