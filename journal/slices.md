@@ -118,15 +118,61 @@ With seed 703, 81% of the slowest met a host's collection, against 43% of all, a
 **What ran out.** With the deaths, no core did: the surviving hosts used 0.75 to 0.8 of theirs. A packet waited 11 to 15 ms at the relays' caps, against 5 to 6 at the peak.
 At 1.6 times the peak the relays' links ran out. They sent 33 to 34 of their 38 Mbit/s, in 27 packets a payment, and accepted 1,090, 369 and 340 TCP connections. The two busier hosts used 0.85 of their cores, and nearly all misses of seeds 702 and 703 were timeouts, not refusals.
 
-### What to speed up next
+## After the tail was mended
 
-1. Payday's repeated payments, which are its p99. Begin with the hosts' live heap and collections.
-2. A payment's cost to Payday's relays and hosts. At 5.9 kB and 4.0 ms, neither has room for a fellow's death or for 1.6 times the peak.
-3. Tallyfield's feeds, which alone are more than the 7 kB that a payment may cost the relays.
-4. Tallyfield's cold payments, which are 50 ms over.
-5. The hosts' work at three times the peak, beginning with pages, and the mesh's one writer while devices catch up.
+These builds add [released grants](admission.md), cheaper feeds, smaller open strands and [the work on Payday's hosts](payday-hosts.md), all at once. The machine was of the same kind, and under 0.5% of the hosts' time was stolen in every phase. **Bold is a miss.**
 
-Then confirm it at full size, which has not been run on these builds.
+### `tallyfield --slice`, at 9f1b0cd0, in turns with the baseline
+
+The baseline (8a77226d) ran only the peak, before each of the new build's runs. Each cell has seeds 701, 702 and 703.
+
+| At the peak, with all answered | The baseline | 9f1b0cd0 | Target |
+|---|---|---|--:|
+| p50, ms | 117; 114; 115 | 113; 112; 113 | |
+| p99 of all | 247; 233; 248 | 189; 189; 187 | 200 |
+| p99 of cold payments | 326; 309; 373 | **232; 255; 256** | 200 |
+| Hosts' ms a payment | 2.1; 1.9; 2.1 | **1.9; 2.0; 1.9** | 1.2 |
+| Relays' kB a payment | 12.2; 12.4; 12.1 | **9.0; 9.3; 9.1** | 7 |
+| A host's resident GB | 5.1; 4.6; 4.6 | **2.5 in each** | 1.5 |
+| Its live heap, MB | 1,260; 1,253; 1,257 | 772; 737; 713 | |
+
+**The hosts' time for a payment has not measurably fallen:** the two ranges overlap. Feeds fell from 7.7 kB, with seed 701, to 4.8 to 5.1.
+The baseline's first run had **11 violations**, as many as its reads before the load that were refused. No other run had any. The new build's runs took 541 to 546 s, and 87 to 88 GB.
+
+| Phase | Answered, % | Goodput a second | p50, ms | p99 of all | p99 of cold payments | Hosts' ms a payment | Relays' kB |
+|---|---|---|---|---|---|---|---|
+| A relay dies | 100 in each | 1,554; 1,542; 1,538 | 138; 136; 136 | 387; 398; 403 | 381; 384; 370 | 3.0; 3.0; 2.9 | 50; 64; 42 |
+| A host dies | 100 in each | 1,504; 1,509; 1,516 | 123; 118; 121 | 627; 624; 622 | 681; 634; 610 | 2.0; 1.8; 1.8 | 10.3; 9.7; 9.6 |
+| Phones return | 99.99; 100; 100 | 1,552; 1,562; 1,559 | 141; 139; 135 | 439; 288; 281 | 526; 373; 360 | 3.3; 3.2; 3.1 | 94; 98; 92 |
+| Three times the peak | **97.1; 95.3; 99.7** | 4,323; 4,102; 4,402 | 198; 212; 200 | 5,000; 5,000; 2,852 | 4,580; 5,156; 4,465 | 1.1 in each | 9.2; 8.7; 8.6 |
+
+All three faults are within their targets for the share answered and the p99 on three seeds, and each returning phone could pay within 1 s. Every phase counted as recovered at once.
+At three times the peak, 88 to 95% were answered within a second, where capacity needs 99%. The two busier hosts used 1.8 of their two cores, and a step waited 18 to 20 ms for the loop. Pages took 17 to 19% of the hosts' time, and nearly all misses were refusals.
+Crawling hosts and relays, twice and five times capacity, and the time until all of a dead relay's devices can commit were again not measured.
+
+### `payday --slice`, at 6160112a
+
+Each cell has seeds 701 and 703, which had been the worse two. **These were not alternated with an earlier build, and two seeds meet no target.** The runs took 508 and 487 s and 44 to 47 GB, and had no violation.
+
+| Phase | Answered, % | Goodput a second | p50, ms | p99 | Hosts' ms a payment | Relays' kB |
+|---|---|---|---|---|---|---|
+| The peak | 100; 100 | 505; 494 | 254; 253 | 338; 315 | **3.4; 3.4** | **5.5; 5.5** |
+| A host and a relay die | 100; 100 | 490; 489 | 308; **346** | 750; **1,868** | 3.0; 3.0 | 4.3; 4.6 |
+| 1.6 times the peak | **96.8; 93.5** | 613; 544 | 392; 475 | Over 5,000 in each | 3.0; 3.1 | 5.7; 6.2 |
+
+At the peak a host had **855 MB** alive against 700, and 2.6 GB resident. With the deaths the median grew 1.21 and **1.37** times.
+With seed 703 the peak did not count as recovered, so **its deaths began tainted**, and did not recover within their 20 s. One founder's strands had a p99 of 1,049 ms at that peak, which was not traced.
+
+At 1.6 times the peak about 77 and 69% were answered within a second. The relays' links ran out: they sent 34 to 35 of their 38 Mbit/s, and a packet waited 18 to 19 ms at the caps. No host used over 0.82 of its core, and nearly all misses were timeouts.
+
+## What to speed up next
+
+1. Payday's bytes. At 5.5 kB a payment, the relays' links end its capacity before the hosts' cores do.
+2. The hosts' time for a payment, in both networks. It has hardly moved, and ends Tallyfield's capacity.
+3. Payday's tail with a host and a relay dead.
+4. Tallyfield's feeds, its cold payments, and both networks' memory.
+
+[The last run at full size](full-size-after-the-rebuild.md) was of an earlier build than these.
 
 ## What a slice can't say
 
