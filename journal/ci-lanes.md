@@ -47,6 +47,17 @@ These are on four cores of a busy machine, one step at a time. Some had other wo
 The steps on the real clock passed on four cores, and mostly used under half of them. So they get four, but for the long faults.
 The other steps were not timed here. With guesses for those, a cold run holds about 36,000 core-seconds, which is 19 minutes of 32 cores if none is idle. The race step is nearly two fifths of that.
 
+## Whole runs
+
+Each was of a fresh clone, on 32 cores, with Debian's packages and Go's modules already there.
+
+| Commit | Go's build cache | Beside it | Seconds | Result |
+|---|---|---|--:|---|
+| 9730e335 | Empty | Nothing | 1,225 | Thin relays [stayed full](bugs/voters-gather-at-one-relay.md), and the wallet failed its budget |
+| 77653d8c | Warm | Builds and tests | 1,401 | A pool's [handover](flaky-tests.md) failed by chance, and a test took a read to show that a replica was whole |
+| 9df8d52f | Warm | Some tests, at first | 1,039 | Passed |
+| e0ba56a4 | Empty | Nothing | **1,119** | Passed |
+
 ## What went wrong
 
 - **Thirteen long faults at once on four cores broke two of them.** `evict` waited 90 s for a copy of 460 kB, and in `full-hosts` only one voter of three answered for 90 s. The cores were full, and neither was traced.
