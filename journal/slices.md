@@ -124,7 +124,7 @@ These builds add [released grants](admission.md), cheaper feeds, smaller open st
 
 ### `tallyfield --slice`, at 9f1b0cd0, in turns with the baseline
 
-The baseline (8a77226d) ran only the peak, before each of the new build's runs. Each cell has seeds 701, 702 and 703.
+The baseline, which was built as above and is in no kept commit, ran only the peak, before each of the new build's runs. Each cell has seeds 701, 702 and 703.
 
 | At the peak, with all answered | The baseline | 9f1b0cd0 | Target |
 |---|---|---|--:|
