@@ -1,5 +1,6 @@
 import { Connection, snapshot } from './connection.js'
 import { StrandlineError } from './error.js'
+import { Files } from './files.js'
 import { resultOf, type EventOf, type Operations, type RawResult } from './protocol.js'
 import { subscribeAnew } from './push.js'
 import { transact, type Transaction, type TransactionOptions } from './transaction.js'
@@ -37,6 +38,7 @@ type AnyRow = Record<string, Value>
 export class Device {
   readonly #connection: Connection
   readonly #acceptEviction: boolean
+  readonly #files: Files
   #queueing: Promise<unknown> = Promise.resolve()
 
   constructor({ name = 'default', acceptEviction = false }: OpenOptions = {}) {
@@ -45,6 +47,7 @@ export class Device {
     }
     this.#connection = new Connection(name)
     this.#acceptEviction = acceptEviction
+    this.#files = new Files(name)
     // A phone closes a hidden page's sockets without a word.
     const signal = this.#connection.closed, sleptAfterMs = 10_000
     const wake = () => this.#hint('networkChanged')
@@ -78,6 +81,15 @@ export class Device {
   /** Reads fresh: the result has every commit that was acknowledged before the call. */
   async query<Row = AnyRow>(statement: Statement, options: Cancellable = {}): Promise<Result<Row>> {
     return only(await this.#connection.call('read', { statements: [statement] }, options))
+  }
+
+  /**
+   * Gives the blob that is a query's first value, once that proves to have a SHA-256 hash. It is cached under that, so the
+   * next call needs no network. With no row it fails with `not_found`, and with another value with `invalid`.
+   */
+  file(statement: Statement, hash: Uint8Array, options: Cancellable = {}): Promise<Uint8Array<ArrayBuffer>> {
+    const asked = snapshot(statement)
+    return this.#files.get(hash, async () => (await this.query(asked, options)).values.at(0)?.[0], options.signal)
   }
 
   /** Is `batch` for one statement. */
@@ -206,8 +218,11 @@ export class Device {
     await this.#connection.call('setPushAddress', { url: '' })
   }
 
-  /** Deletes the key, the outbox and the kept results of a device that has been removed, so that the browser can join again. */
-  async erase() { await this.#connection.call('erase', {}) }
+  /** Deletes the key, the outbox, the kept results and the files of a device that has been removed, so that the browser can join again. */
+  async erase() {
+    await this.#connection.call('erase', {})
+    await this.#files.clear()
+  }
 
   /** Ends this tab's calls. The device goes on in any other. */
   close() { this.#connection.close() }

@@ -41,6 +41,10 @@ type Options struct {
 	Readers bool
 	// Closed opens no wallet, and so leaves only the payments' cost.
 	Closed bool
+	// Photo, unless 0, is the size of one that a member posts with a listing, and that Viewers wallets then fetch at once.
+	Photo, Viewers int
+	// RelayCap, unless 0, is each relay's uplink.
+	RelayCap netlab.Rate
 }
 
 // Result is a run's last line.
@@ -60,6 +64,7 @@ type Result struct {
 	PayeeSeesP50Ms float64 `json:"payee_sees_p50_ms"`
 	PayeeSeesP99Ms float64 `json:"payee_sees_p99_ms"`
 	LoadAverage    float64 `json:"load_average"`
+	*PhotoResult
 	rig.Verdict
 }
 
@@ -69,6 +74,7 @@ type market struct {
 	bed     *testbed.Bed
 	admin   load.DB
 	wallets []*wallet
+	photo   photo
 }
 
 // payment is one that was offered. err is set if it wasn't acknowledged.
@@ -83,7 +89,7 @@ type payment struct {
 func Run(ctx context.Context, env rig.Env, o Options) (r Result, err error) {
 	m := &market{Options: o, env: env}
 	m.bed, err = testbed.Start(ctx, testbed.Options{
-		Seed: env.Seed, Profile: o.Profile, Options: devnet.Options{Dir: env.Dir, Program: env.Program, Relays: 2, Storage: 3, Relayed: true},
+		Seed: env.Seed, Profile: o.Profile, Options: devnet.Options{Dir: env.Dir, Program: env.Program, Relays: 2, Storage: 3, Relayed: true, Place: m.place},
 	})
 	if err != nil {
 		return r, err
@@ -108,19 +114,32 @@ func Run(ctx context.Context, env rig.Env, o Options) (r Result, err error) {
 			return r, fmt.Errorf("%d wallets did not open", late)
 		}
 	}
+	for _, relay := range m.bed.Processes(devnet.Relay) {
+		if err := m.bed.Host(relay).SetLink(netlab.Link{Up: o.RelayCap}); err != nil {
+			return r, err
+		}
+	}
 	r, payments := m.measure(ctx)
 	err = m.audit(ctx, &r, payments)
 	return r, err
 }
 
+// place tells each relay of its uplink, as its operator would.
+func (m *market) place(_ string, role devnet.Role) (at devnet.Placement, _ error) {
+	if role == devnet.Relay && m.RelayCap > 0 {
+		at.Flags = []string{"--bandwidth", fmt.Sprint(0.95*float64(m.RelayCap)/float64(netlab.Mbit), "Mbit")}
+	}
+	return at, nil
+}
+
 func (m *market) found(ctx context.Context) error {
 	m.admin = m.bed.DBs(m.bed.Admin())[0]
-	statements, err := strandline.Script(schema)
+	statements, err := strandline.Script(schema + map[bool]string{true: photos}[m.Photo > 0])
 	if err == nil {
 		err = m.admin.Batch(ctx, statements)
 	}
 	if err == nil {
-		_, err = m.bed.StrandOn(m.bed.Admin()).SetRole(ctx, "member", can+map[bool]string{true: ",read"}[m.Readers])
+		_, err = m.bed.StrandOn(m.bed.Admin()).SetRole(ctx, "member", can+map[bool]string{true: ",read"}[m.Readers]+map[bool]string{true: canWithPhotos}[m.Photo > 0])
 	}
 	if err != nil {
 		return err
@@ -171,6 +190,9 @@ func (m *market) measure(ctx context.Context) (r Result, payments []*payment) {
 			}
 		}
 	})
+	if m.Photo > 0 {
+		listing.Go(func() { m.postPhoto(ctx, window.From.Add(2*time.Second)) })
+	}
 	load.OpenLoop(ctx, random, window, m.Rate, func(start time.Time) func() {
 		payer := random.IntN(m.Members)
 		p := &payment{id: fmt.Sprintf("%036d", random.Uint64()), payee: m.wallets[(payer+1+random.IntN(m.Members-1))%m.Members], start: start}
@@ -234,6 +256,9 @@ func (m *market) audit(ctx context.Context, r *Result, payments []*payment) erro
 		}
 	}
 	r.P50Ms, r.P99Ms, r.PayeeSeesP50Ms, r.PayeeSeesP99Ms = waits.Ms(0.5), waits.Ms(0.99), lags.Ms(0.5), lags.Ms(0.99)
+	if m.Photo > 0 {
+		m.photo.report(r, payments)
+	}
 	if _, err := m.wallets[0].Read(ctx, programs.Statement{SQL: `SELECT count(*) FROM payments`}); errors.Is(err, failure.Forbidden) == m.Readers {
 		r.Violate("reading all the payments gave %v", err)
 	}

@@ -32,7 +32,7 @@ const (
 	addPast      = `WITH m AS MATERIALIZED (SELECT id, row_number() OVER () - 1 AS n FROM strand_members)
 		INSERT INTO payments(id, payer, payee, amount, memo, at) SELECT uuid7(), a.id, b.id, 0, 'eggs', 0
 		FROM generate_series(1, 25 * ?1) CROSS JOIN m a ON a.n = value * 7 % ?1 CROSS JOIN m b ON b.n = value * 13 % (?1 - 1)`
-	addListing = `INSERT INTO listings VALUES (uuid7(), 'bike', 90)`
+	addListing = `INSERT INTO listings(id, title, price) VALUES (uuid7(), 'bike', 90)`
 )
 
 // A wallet's live queries, by their places in watched.
