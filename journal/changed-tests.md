@@ -752,3 +752,14 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | `TestAWindowAnswersAsSQLiteDoes` has a computed column in its view | So the same seed draws other statements | As strict. Another seed found [a fault](confined-members.md#a-computed-columns-affinity), which now has a test |
 | `TestARemovedLeaderCannotForgeTheVerdictOfAWriteThatWentAhead` has a second case, with a phone that stays awake | The rule for verdicts after a sleep covers the first too, and so hid the plant `unvouched-verdict`. In the first, the sleeping phone's messages are now lost from before the removal | Stricter. A sleeping phone sends nothing, and the first case waits as long |
 | `TestOnlyASavedSwapCounts` plays an earlier relay with the request 255, and not 3 | 3 is now a gated put | As strict. The reply is the same one byte |
+
+### The leap at the rise
+
+| Test | Why | Verdict |
+|---|---|---|
+| `TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesWhatAnEarlierLevelDropped` demands the refusal, with three dates, before and after the leap | It was expected to fail, and its fault is gone | PENDING |
+| `TestAnOldPhoneThatOnlyQueuesIsNotRefusedForEver` is deleted | It was expected to fail. That refusal is now [the rule](../docs/upgrading.md#keys-and-old-phones), and `TestAnOldPhonePaysOnceItHasHeardOfTheStrandSinceTheRise` demands its end on the real leader | PENDING |
+| `TestAnOldPhonesFirstWriteIsPlacedByWhatCannotBeItsOwnCommit`, `TestARepeatPaysOnceThoughTheUpgradeCutsItsOldBacklogInTwo` and `TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesAForgetting` give their horizons a leap. The write that must run after a backlog now has a position beyond it | One from before the leap is now refused on purpose. The first's case of a date is in the test of the first row | PENDING |
+| `TestAnUpgradedPhonesOwnDateShowsThatItsRepeatIsOld` became `TestAnUpgradedPhoneNeedsMoreThanAPositionThatARollbackMayHaveGivenOutTwice` | A date by the device's own clock now refuses, where two cases let it run. It has four more cases | PENDING |
+| `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue` has 120 more seeds, and its phones of level 4 send their dates. `TestNoRepeatOutlivesItsKeyUnnoticedAtTheUpgrade` has 150 more, and tries each repeat by its date alone | The earlier seeds draw the same numbers. The plants of dates moved with the line that they edit | PENDING |
+| `TestAnUpgradeThatCountsAsAForgettingIsACommitOfTheHistory` expects a leap exactly where a key may have been dropped, and reads every position on both sides of it | The positions leap on purpose | PENDING |

@@ -153,7 +153,7 @@ Only the last was built, in bdf37cb7. An old phone that only queues is now never
 
 ### What an earlier level has dropped
 
-The same fault remains against the horizon that the rise inherits. Here is the argument that no leader can end it and still serve old phones. A second model [refuted two of its steps](#a-second-reading-of-that-argument).
+The same fault remained against the horizon that the rise inherits, until [the leap](#the-leap-at-the-rise). Here is the argument that no leader can end it and still serve old phones. A second model [refuted two of its steps](#a-second-reading-of-that-argument).
 
 Take a strand that level 3 has run for some months, and a phone of level 2, or a paused one of level 3. The phone's next message has a write under the key K, and the position P, which is past the horizon.
 
@@ -177,6 +177,29 @@ The two known issues about `spent` at the rise are the same choice, made the oth
 | The device's last queued commit shows that it was in touch | No refutation. That may be the start of the same old backlog |
 
 Reading found no way past the held horizon. One who pays on the same day of each month has no slack, though: 31 days is the most that a payment holds it for.
+
+### The leap at the rise
+
+The double payment was closed after all, since a wrong answer outranks a true refusal. **No position from before the rise is proof by itself.** After an inherited forgetting the positions leap, and an old device's write runs only if it is placed beyond the leap, or the device joined after the horizon.
+
+| Choice | Why |
+|---|---|
+| Leap to the horizon's time in microseconds, and not to the present | A position needs to show only that it was heard after that time. Old storage that returns upgraded rises before it hears of a recovery, and a leap to the present would [pass that](bugs/leap-outruns-a-lossless-recovery.md) |
+| Store where it led, and don't compare positions with the time | That would have spared recovered strands the leap. But a recovery with a doubtful clock starts 2⁴⁰ ahead, which is 13 days |
+| Leap at once, and not before the first job as after a reboot | A phone that only reads must learn the new position |
+| Trust no date from level 3 | I had hoped to spare a fifth-release phone that was never paused. But after a reboot that release dates a write as the strand's present time less the wait that it has counted, and clears the fields that would say so. The bytes are those of a true date. Only lying to it about the time would tell them apart |
+| Trust an upgraded device's date by the strand's clock, with its position | The fifth release moved the date only in the message, so the stored one is a true lower bound. A date by the device's own clock no longer counts, which ends "unless its clock is wrong" |
+
+Making a date sufficient against a rollback showed that the horizon's time had been too early where level 2 ran late, and in the case that put the horizon at the last commit. The first is mended, and the second deleted.
+
+**Fewer strands are affected than before.** One that left level 2 in its first 30 days can have dropped nothing until its 60th, and now gets no forgetting and no leap. Before, every strand of 30 days did.
+
+**What got worse.** In a strand that may have dropped a key, an old phone's keyed queued writes are refused from the rise until it reads, writes directly, or follows with its copy. One with no copy that never does any of those was refused for one backlog, and now is until it is upgraded: that release takes no position from a refusal.
+Taking its emptied backlog as proof was weighed again. A machine can be paused with that message on its way, and a repeat queued behind it.
+
+It rests on the strand's clock not having been a month ahead in the commits that were lost, as a recovery's first position does.
+
+The model has 120 more seeds, whose phones hear of positions that the strand then gives out again. With the old rule planted, it finds a write that ran twice 17 times (`rollback-places-an-old-phone`), and 21 times if an upgraded phone's own clock is trusted. The two plants of backlogs are found 22 and 15 times.
 
 ## Costs
 

@@ -56,6 +56,11 @@ func (d *desk) migrate() {
 	d.Book = Book{}
 }
 
+// dropOldTable makes it a strand that was founded at level 2 or later.
+func (d *desk) dropOldTable() {
+	d.do(func(s programs.System) error { return s.Exec(`DROP TABLE strand_private_keys`) })
+}
+
 func (d *desk) facts(member string, tx *wire.Transaction, madeAfter uint64) Facts {
 	f := Facts{Write: WriteOf(tx, false), MadeAfter: madeAfter, Now: d.Now, Forgettings: d.Forgettings}
 	d.do(func(s programs.System) (err error) {
@@ -147,7 +152,14 @@ func TestTheUpgradeRefusesOnlyWhatItMust(t *testing.T) {
 	for name, c := range map[string]struct {
 		days, keyedDays int
 		horizon         uint64
+		// isNewer says that it was founded after level 1, and atLevel2 for how many days it had that level.
+		isNewer  bool
+		atLevel2 int
 	}{
+		"one in its second life":       {days: 58, keyedDays: 58, isNewer: true},
+		"one that left level 2 early":  {days: 58, keyedDays: 58, isNewer: true, atLevel2: 27},
+		"one that left level 2 late":   {days: 58, keyedDays: 58, isNewer: true, atLevel2: 40, horizon: 43},
+		"one in its third life":        {days: 62, keyedDays: 62, isNewer: true, horizon: 34},
 		"a young strand":               {days: 29, keyedDays: 29},
 		"one that has had no key":      {days: 100},
 		"one that uses keys daily":     {days: 100, keyedDays: 100, horizon: 72},
@@ -157,9 +169,14 @@ func TestTheUpgradeRefusesOnlyWhatItMust(t *testing.T) {
 	} {
 		d := newDesk(t)
 		d.migrate()
+		if c.isNewer {
+			d.dropOldTable()
+		}
 		founded := d.Now
 		for day := 1; day <= c.days; day++ {
-			if d.Now = d.Now.Add(24 * time.Hour); day <= c.keyedDays {
+			if d.Now = d.Now.Add(24 * time.Hour); day <= c.atLevel2 {
+				d.store("ada", fmt.Sprint(day), keytable.Entry{Digest: 1, Position: uint64(day)}, 0)
+			} else if day <= c.keyedDays {
 				d.store("ada", fmt.Sprint(day), keytable.Entry{Digest: 1<<40 + 1, Position: uint64(day)}, life)
 			}
 		}
@@ -177,7 +194,8 @@ func TestNoRepeatOutlivesItsKeyUnnoticedAtTheUpgrade(t *testing.T) {
 		position uint64
 		at       time.Time
 	}
-	for seed := range uint64(150) {
+	for seed := range uint64(300) {
+		isNewer := seed >= 150
 		d, random := newDesk(t), rand.New(rand.NewPCG(seed, 0))
 		founded, pace := d.Now, []time.Duration{life / 40, life / 8, life / 2}[random.IntN(3)]
 		var uses []use
@@ -189,7 +207,7 @@ func TestNoRepeatOutlivesItsKeyUnnoticedAtTheUpgrade(t *testing.T) {
 			uses = append(uses, use{uint64(len(uses) + 1), d.Now})
 			return fmt.Sprint(len(uses)), uint64(len(uses))
 		}
-		for range random.IntN(4) {
+		for n := random.IntN(4); n > 0 && !isNewer; n-- {
 			key, position := use()
 			d.insertOldRow("ada", key, 3, &wire.KeyOutcome{Position: position, Placed: true})
 		}
@@ -210,7 +228,9 @@ func TestNoRepeatOutlivesItsKeyUnnoticedAtTheUpgrade(t *testing.T) {
 				return s.Exec(`DELETE FROM strand_private_keys WHERE at < ?`, d.Now.Add(-life).Unix())
 			})
 		}
-		pass([]time.Duration{time.Hour, 3 * life}[random.IntN(2)])
+		if pass([]time.Duration{time.Hour, 3 * life}[random.IntN(2)]); isNewer {
+			d.dropOldTable()
+		}
 		d.inherit(founded, uint64(len(uses)+1))
 		for i, first := range uses {
 			for _, heard := range uses[i:] {
@@ -218,12 +238,16 @@ func TestNoRepeatOutlivesItsKeyUnnoticedAtTheUpgrade(t *testing.T) {
 				if heard.at.Sub(first.at) < life && Decide(d.facts("ada", repeat, heard.position)).Action == Run {
 					t.Fatalf("seed %d: with %v, a repeat of %v runs that was made after %v", seed, d.Forgettings, first, heard)
 				}
+				// A rollback may have given it any position, so its date must do.
+				repeat.MadeAfter, repeat.QueuedMs = &wire.Moment{Position: uint64(len(uses) + 1)}, heard.at.UnixMilli()
+				madeAfter, _ := Line{Position: uint64(len(uses) + 1), Forgettings: d.Forgettings}.Place(repeat, true)
+				if heard.at.Sub(first.at) < life && Decide(d.facts("ada", repeat, madeAfter)).Action == Run {
+					t.Fatalf("seed %d: with %v, a repeat of %v runs that is dated %v", seed, d.Forgettings, first, heard)
+				}
 			}
 		}
 	}
 }
-
-const faultIsGone = "the fault is gone: have this test demand that, and take the fault out of the manual"
 
 func TestARepeatPaysOnceThoughTheUpgradeCutsItsOldBacklogInTwo(t *testing.T) {
 	d := newDesk(t)
@@ -234,7 +258,8 @@ func TestARepeatPaysOnceThoughTheUpgradeCutsItsOldBacklogInTwo(t *testing.T) {
 	d.store("ada", "the first of the backlog", keytable.Entry{Digest: 1<<40 + 1, Position: 8}, life)
 	d.inherit(founded, 9)
 	repeat := &wire.Transaction{Key: "rent", Program: []byte{1}, UnknownFrom: 9}
-	queue := Queue{LatestCommit: 8, NextMadeAfter: Present, Joined: 2, Position: 9}
+	d.Forgettings[0].LeaptTo = 100
+	queue := Queue{LatestCommit: 8, NextMadeAfter: Present, Joined: 2, Position: 100}
 	decide := func(tx *wire.Transaction) Decision {
 		var madeAfter uint64
 		madeAfter, queue.NextMadeAfter = queue.Place(tx, true, d.Forgettings)
@@ -243,24 +268,20 @@ func TestARepeatPaysOnceThoughTheUpgradeCutsItsOldBacklogInTwo(t *testing.T) {
 	if v := decide(repeat).Verdict; v.GetFailure().Why() != wire.Reason_REASON_KEY_FORGOTTEN {
 		t.Errorf("the repeat got %v", v)
 	}
-	if v := decide(&wire.Transaction{Key: "eggs", Program: []byte{1}, UnknownFrom: 9}).Verdict; v != nil {
-		t.Errorf("the write after the backlog got %v", v)
+	if v := decide(&wire.Transaction{Key: "eggs", Program: []byte{1}, UnknownFrom: 101}).Verdict; v != nil {
+		t.Errorf("a write after the leap got %v", v)
 	}
 }
 
 func TestAnOldPhonesFirstWriteIsPlacedByWhatCannotBeItsOwnCommit(t *testing.T) {
-	horizon := roster.Forgetting{Position: 15, SpentBy: 1_800_000_000, Inherited: true}
-	for name, c := range map[string]struct {
-		joined, known, want uint64
-		dated               int64
-	}{
-		"it has heard of a later commit": {joined: 2, known: 19, want: 19},
-		"it has joined lately":           {joined: 16, known: 18, want: 16},
-		"it has done neither":            {joined: 2, known: 18, want: 2},
-		"a rollback gave that out again": {joined: 2, known: 19, dated: horizon.SpentBy - 1},
+	horizon := roster.Forgetting{Position: 15, SpentBy: 1_800_000_000, Inherited: true, LeaptTo: 100}
+	for name, c := range map[string]struct{ joined, known, want uint64 }{
+		"it has heard of a later commit": {joined: 2, known: 109, want: 109},
+		"it has joined lately":           {joined: 16, known: 108, want: 16},
+		"it has done neither":            {joined: 2, known: 108, want: 2},
 	} {
-		tx := &wire.Transaction{Key: "k", UnknownFrom: c.known + 1, QueuedMs: c.dated * 1000}
-		if got, _ := (Queue{LatestCommit: 18, NextMadeAfter: Present, Joined: c.joined, Position: 20}).Place(tx, true, roster.Forgettings{horizon}); got != c.want {
+		tx := &wire.Transaction{Key: "k", UnknownFrom: c.known + 1}
+		if got, _ := (Queue{LatestCommit: 108, NextMadeAfter: Present, Joined: c.joined, Position: 110}).Place(tx, true, roster.Forgettings{horizon}); got != c.want {
 			t.Errorf("%s: it is placed after %d, want %d", name, got, c.want)
 		}
 	}
@@ -268,7 +289,7 @@ func TestAnOldPhonesFirstWriteIsPlacedByWhatCannotBeItsOwnCommit(t *testing.T) {
 
 // The phone heard of position 19 before the rollback.
 func TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesAForgetting(t *testing.T) {
-	inherited, forgetting := roster.Forgetting{Position: 5, Inherited: true}, roster.Forgetting{Position: 15, SpentBy: 1_800_000_000}
+	inherited, forgetting := roster.Forgetting{Position: 5, Inherited: true, LeaptTo: 10}, roster.Forgetting{Position: 15, SpentBy: 1_800_000_000}
 	for _, c := range []struct {
 		forgettings  roster.Forgettings
 		joined, want uint64
@@ -285,41 +306,38 @@ func TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesAForgetting(t *testing.T) 
 	}
 }
 
-// Every release has stored the date of a queued write, which an upgraded outbox sends with how long it has waited.
-func TestAnUpgradedPhonesOwnDateShowsThatItsRepeatIsOld(t *testing.T) {
+func TestAnUpgradedPhoneNeedsMoreThanAPositionThatARollbackMayHaveGivenOutTwice(t *testing.T) {
 	const spentBy, day = 1_800_000_000, 86400
-	line := Line{Position: 20, Forgettings: roster.Forgettings{{Position: 15, SpentBy: spentBy, Backdated: true, Inherited: true}}}
+	horizon := roster.Forgetting{Position: 15, SpentBy: spentBy, Inherited: true, LeaptTo: 100}
 	for name, c := range map[string]struct {
-		queued, waited int64
-		want           uint64
+		queued, waited      int64
+		joined, heard, want uint64
 	}{
-		"it has waited since before the horizon": {spentBy - day, 31 * day, 14},
-		"it was queued yesterday":                {spentBy + 29*day, day, 19},
-		"its clock is years behind":              {day, day, 19},
+		"it had heard the strand's time lately":   {queued: spentBy + day, heard: 19, want: 19},
+		"but no position since the horizon":       {queued: spentBy + day, heard: 9, want: 9},
+		"it last heard that before the horizon":   {queued: spentBy - day, heard: 19, want: 14},
+		"its own clock says so":                   {queued: spentBy - day, waited: 31 * day, heard: 19, want: 14},
+		"only its own clock says yesterday":       {queued: spentBy + 29*day, waited: day, heard: 19, want: 14},
+		"it has joined lately":                    {joined: 16, heard: 19, want: 19},
+		"it has heard of the leap, with no clock": {queued: day, waited: day, heard: 100, want: 100},
 	} {
-		tx := &wire.Transaction{Key: "rent", MadeAfter: &wire.Moment{Position: 19}, QueuedMs: c.queued * 1000, WaitedMs: c.waited * 1000}
-		if got, _ := line.Place(tx, true); got != c.want {
+		tx := &wire.Transaction{Key: "rent", MadeAfter: &wire.Moment{Position: c.heard}, QueuedMs: c.queued * 1000, WaitedMs: c.waited * 1000}
+		if got, _ := (Line{Position: 100, Joined: c.joined, Forgettings: roster.Forgettings{horizon}}).Place(tx, true); got != c.want {
 			t.Errorf("%s: it is placed after %d, want %d", name, got, c.want)
 		}
 	}
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there.
+// The phone heard of position 19 before the rollback. A machine that has been paused gives a recent date.
 func TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesWhatAnEarlierLevelDropped(t *testing.T) {
-	queue, horizon := Queue{LatestCommit: 8, NextMadeAfter: 7, Position: 20}, roster.Forgetting{Position: 15, SpentBy: 1_800_000_000, Inherited: true}
-	if madeAfter, _ := queue.Place(&wire.Transaction{Key: "rent", UnknownFrom: 20}, true, roster.Forgettings{horizon}); madeAfter < horizon.Position {
-		t.Error(faultIsGone)
-	}
-}
-
-// This test is expected to fail: it passes only for as long as the fault is there. Such a phone learns no position from a refusal.
-func TestAnOldPhoneThatOnlyQueuesIsNotRefusedForEver(t *testing.T) {
-	queue, horizon := Queue{LatestCommit: 8, NextMadeAfter: Present, Position: 20}, roster.Forgetting{Position: 15, SpentBy: 1_800_000_000, Inherited: true}
-	for sequence := range uint64(5) {
-		var madeAfter uint64
-		tx := &wire.Transaction{Sequence: sequence + 1, Key: fmt.Sprint(sequence), UnknownFrom: 9, OwnRun: true, QueuedMs: (horizon.SpentBy + 3600) * 1000}
-		if madeAfter, queue.NextMadeAfter = queue.Place(tx, true, roster.Forgettings{horizon}); madeAfter >= horizon.Position {
-			t.Error(faultIsGone)
+	const spentBy = 1_800_000_000
+	for _, leaptTo := range []uint64{0, 100} {
+		for _, date := range []int64{0, spentBy - 1, spentBy + 86400} {
+			queue, horizon := Queue{LatestCommit: 8, NextMadeAfter: 7, Position: max(20, leaptTo)}, roster.Forgetting{Position: 15, SpentBy: spentBy, Inherited: true, LeaptTo: leaptTo}
+			repeat := &wire.Transaction{Key: "rent", UnknownFrom: 20, QueuedMs: date * 1000}
+			if madeAfter, _ := queue.Place(repeat, true, roster.Forgettings{horizon}); madeAfter >= horizon.Position {
+				t.Errorf("with the date %d and %+v, it is placed after %d", date, horizon, madeAfter)
+			}
 		}
 	}
 }

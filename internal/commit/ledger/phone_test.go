@@ -21,7 +21,7 @@ import (
 type phone struct {
 	id    ids.Device
 	level level.Level
-	// clock says how one of level 3 comes to date its writes.
+	// clock says how one of level 3 comes to date its writes. One of level 4 sends a fast clock's only for what it has queued before its upgrade.
 	clock clockKind
 	// A run has two incarnations: for queued writes, and the next for direct ones.
 	incarnation, queued, direct uint64
@@ -186,6 +186,11 @@ func (w *world) outgoing(p *phone, e *entry) *wire.Transaction {
 	switch {
 	case p.level >= level.Ledger:
 		tx.MadeAfter = &wire.Moment{History: p.history, Position: e.madeAfter, Forgettings: e.marks}
+		if e.keyed && p.clock == fastClock {
+			tx.QueuedMs, tx.WaitedMs = w.now().Add(time.Hour).UnixMilli(), 1
+		} else if e.keyed {
+			tx.QueuedMs = e.time.UnixMilli()
+		}
 	case p.level < level.Strict || !e.keyed:
 	case p.clock == strandsClock:
 		tx.QueuedMs = e.time.UnixMilli()
@@ -202,19 +207,22 @@ func oldPhone(t *testing.T) (w *world, p *phone, pays func(key string) *wire.Ver
 	t.Helper()
 	pool := engine.NewPool(t.TempDir())
 	t.Cleanup(func() { pool.Close() })
-	w = newWorld(t, pool, 0, map[string]int{}, false)
+	w = newWorld(t, pool, 0, map[string]int{}, anyPast)
 	w.life, p = time.Hour, w.phones[0]
 	w.administer(&wire.Transaction{Op: roster.SetKeyLifetime(w.life)})
 	p.level, p.clock, p.entries = level.Strict, pausedMachine, nil
 	w.hear(p)
-	return w, p, func(key string) *wire.Verdict {
-		w.step++
-		w.queue(p, &attempt{name: key, keyed: true, amount: 1, step: w.step, time: w.now(), freedBy: w.freedBy})
-		for p.entries[len(p.entries)-1].isWaiting {
-			w.send(p)
-		}
-		return p.entries[len(p.entries)-1].verdict
+	return w, p, func(key string) *wire.Verdict { return w.pay(p, key) }
+}
+
+// pay queues a keyed write, and sends it until it has its verdict.
+func (w *world) pay(p *phone, key string) *wire.Verdict {
+	w.step++
+	w.queue(p, &attempt{name: key, keyed: true, amount: 1, step: w.step, time: w.now(), freedBy: w.freedBy})
+	for p.entries[len(p.entries)-1].isWaiting {
+		w.send(p)
 	}
+	return p.entries[len(p.entries)-1].verdict
 }
 
 func TestAnOldPhoneIsRefusedAfterAForgettingWhateverPositionItGives(t *testing.T) {
@@ -256,5 +264,37 @@ func TestAStandingOrderDropsNoKeysWhileAnOldPhoneIsInUse(t *testing.T) {
 	}
 	if f := othersPay(4); f.Horizon().SpentBy < w.now().Add(-48*time.Hour).Unix() {
 		t.Errorf("once the phone is silent, the forgettings are %v", f)
+	}
+}
+
+func TestAnOldPhonePaysOnceItHasHeardOfTheStrandSinceTheRise(t *testing.T) {
+	pool, risen := engine.NewPool(t.TempDir()), 0
+	t.Cleanup(func() { pool.Close() })
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			w := newWorld(t, pool, seed, map[string]int{}, oldBacklogs)
+			mayHaveDropped := w.Replica.State().Roster.Forgettings != nil
+			if mayHaveDropped {
+				risen++
+			} else if w.position() > 100 {
+				t.Errorf("with no key dropped, the positions have leapt to %d", w.position())
+			}
+			for _, p := range w.phones {
+				p.entries = nil
+				pays := func(runs bool) {
+					t.Helper()
+					if v := w.pay(p, fmt.Sprint("new ", w.step)); (v.GetFailure() == nil) != runs {
+						t.Errorf("a phone of level %d got %v at step %d", p.level, v, w.step)
+					}
+				}
+				pays(!mayHaveDropped) // it has heard of the strand as it sent that
+				for range 3 {
+					pays(true)
+				}
+			}
+		})
+	}
+	if risen == 0 || risen == 12 {
+		t.Errorf("%d strands of 12 may have dropped a key", risen)
 	}
 }

@@ -11,6 +11,8 @@ import (
 type Line struct {
 	History, Position uint64
 	Forgettings       roster.Forgettings
+	// Joined is as in [Queue], for the device that asks. Only an inherited horizon needs it.
+	Joined uint64
 }
 
 // Place returns [Facts.MadeAfter] for a transaction. It returns false for a queued write from below level 4, which needs [Queue.Place].
@@ -23,26 +25,22 @@ func (l Line) Place(tx *wire.Transaction, queued bool) (madeAfter uint64, ok boo
 		madeAfter = m.GetPosition()
 	}
 	// A rollback that the device hasn't noticed may have given a forgetting a position that it had heard of before. So only a mark
-	// shows that a write follows one. Nobody could have had the mark of one that is backdated, so there a date may still refuse.
+	// shows that a write follows one. Nobody had the mark of an inherited one at its position, so there other proof will do.
 	for _, f := range slices.Backward(l.Forgettings) {
 		switch {
 		case f.Position == 0 || slices.Contains(m.GetForgettings(), f.Mark()):
 			return max(madeAfter, f.Position), true
-		case !f.Backdated || isDatedBefore(tx, f) && !isClockBehind(tx, f):
+		case !f.Inherited || !f.IsShownBy(madeAfter) && l.Joined < f.Position && !isDatedSince(tx, f):
 			madeAfter = min(madeAfter, f.Position-1)
 		}
 	}
 	return madeAfter, true
 }
 
-// isDatedBefore goes by a date that may be wrong, and so can show only that a write is old.
-func isDatedBefore(tx *wire.Transaction, f roster.Forgetting) bool {
-	return tx.GetQueuedMs() != 0 && tx.GetQueuedMs()/1000 < f.SpentBy
-}
-
-// isClockBehind reports whether the date is by a device's own clock, which even now shows a time before the forgetting.
-func isClockBehind(tx *wire.Transaction, f roster.Forgetting) bool {
-	return tx.GetWaitedMs() != 0 && (tx.GetQueuedMs()+tx.GetWaitedMs())/1000 < f.SpentBy
+// isDatedSince goes by a time of the strand's that a device of level 4 had heard before it queued the write.
+// With a wait, the date is by the device's own clock, which shows nothing.
+func isDatedSince(tx *wire.Transaction, f roster.Forgetting) bool {
+	return tx.GetWaitedMs() == 0 && tx.GetQueuedMs()/1000 >= f.SpentBy
 }
 
 // Queue is what the leader remembers of the outbox of a device below level 4.
@@ -62,25 +60,24 @@ type Queue struct {
 
 // Place is [Line.Place] for that device's next write. isLast says that it had no other when it sent this one, and next is the new NextMadeAfter.
 //
-// A rollback may have given a forgetting a position that the device had heard of before, and it sends no mark. So it follows
-// none that this level has made since its admission.
+// A rollback may have given a forgetting a position that the device had heard of before, and it sends no mark. Its date is no
+// better, since level 3 moves that on in a machine that has been paused. So it follows none since its admission, except by a leap.
 func (q Queue) Place(tx *wire.Transaction, isLast bool, forgettings roster.Forgettings) (madeAfter, next uint64) {
-	madeAfter, next = q.byPosition(tx, isLast, forgettings.Horizon())
+	madeAfter, next = q.byPosition(tx, isLast)
 	for _, f := range forgettings {
-		if madeAfter != Present && !f.Inherited && f.Position > q.Joined {
+		if madeAfter != Present && f.Position > q.Joined && !f.IsShownBy(madeAfter) {
 			madeAfter = min(madeAfter, f.Position-1)
 		}
 	}
 	return madeAfter, next
 }
 
-func (q Queue) byPosition(tx *wire.Transaction, isLast bool, horizon roster.Forgetting) (madeAfter, next uint64) {
+func (q Queue) byPosition(tx *wire.Transaction, isLast bool) (madeAfter, next uint64) {
 	if tx.GetUnknownFrom() == 0 { // a cancellation gives no position
 		return q.NextMadeAfter, q.NextMadeAfter
 	}
 	known := tx.GetUnknownFrom() - 1
 	switch {
-	case isDatedBefore(tx, horizon):
 	case known > max(q.LatestCommit, q.Forked) && known <= q.Position:
 		madeAfter = known
 	case q.NextMadeAfter != Present:

@@ -78,7 +78,7 @@ func spent(r Row) *wire.Verdict {
 func forgotten() *wire.Verdict {
 	return failed(failure.Spent, wire.Reason_REASON_KEY_FORGOTTEN, "this write was not run, since the strand has forgotten keys, and may have done so "+
 		"after it was queued. An earlier attempt under its key may have committed: look for its rows before you make it again. "+
-		"If this device runs an earlier release, upgrade it")
+		"If this device runs an earlier release, upgrade it, or read from the strand before you queue more")
 }
 
 // doubt is the answer while a commit of the first releases may have been missed, or nil.

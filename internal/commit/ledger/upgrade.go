@@ -38,57 +38,59 @@ func Inherited(s programs.System, r *roster.Roster, now time.Time, next uint64) 
 	if keys.lastExpiry.IsZero() && !hasOldRows || lastDrop.Sub(r.Founded()) < life || err != nil {
 		return nil, err
 	}
-	// The further back the horizon lies, the more devices have been in touch since, and are spared a refusal.
 	horizon := roster.Forgetting{Position: next, SpentBy: lastDrop.Unix(), Inherited: true}
-	if last := keys.lastCommit(); keys.isWhole && last.Position != 0 && (keys.lastOther.IsZero() || isDefault && keys.lastOther.Before(last.Expiry)) {
-		// No key has been stored since. One that was live then must not be freed, so this is the earliest that it can have been.
-		horizon = roster.Forgetting{Position: last.Position, SpentBy: last.Expiry.Add(-longestLife).Unix(), Backdated: true, Inherited: true}
-	}
 	if !isDefault {
 		return roster.Forgettings{horizon}, nil
 	}
-	// Level 3 kept each key for a second life. So it has dropped none that was live at any of its commits of the 30 days before the last.
-	// Only the first releases' rows went at their expiry, which for all of them came before that of any other key.
-	droppedBy := lastDrop.Add(-life)
+	// Level 3 kept each key for a second life. Level 2 didn't, nor did any keep the first releases' rows, which all expired before any other key.
+	droppedBy, firstExpiry := lastDrop.Add(-life), r.Founded().Add(life)
+	if endOfLevel2 := keys.endOfLevel2(lastDrop); !endOfLevel2.Before(firstExpiry) {
+		droppedBy = task.Later(droppedBy, endOfLevel2)
+	}
 	oldTable, err := s.Query(`SELECT 1 FROM sqlite_schema WHERE name = 'strand_private_keys'`)
 	if len(oldTable) > 0 {
 		droppedBy = task.Later(droppedBy, keys.firstExpiry)
 	}
+	if droppedBy.Before(firstExpiry) || err != nil {
+		return nil, err
+	}
+	// The further back the horizon lies, the more devices have been in touch since, and are spared a refusal.
 	for _, e := range slices.Backward(keys.commits) {
-		if isOfLevel3 := e.Digest>>32 != 0; !isOfLevel3 || !e.Expiry.After(droppedBy.Add(longestLife)) {
+		if !isOfLevel3(e) || !e.Expiry.After(droppedBy.Add(longestLife)) {
 			break // if an earlier one seems later, a fast clock has dated it
 		}
-		horizon = roster.Forgetting{Position: e.Position, SpentBy: droppedBy.Unix(), Backdated: true, Inherited: true}
+		horizon.Position, horizon.SpentBy = e.Position, droppedBy.Unix()
 	}
-	return roster.Forgettings{horizon}, err
+	return roster.Forgettings{horizon}, nil
 }
+
+func isOfLevel3(e keytable.Entry) bool { return e.Digest>>32 != 0 }
 
 // sample is what some pages of keys show.
 type sample struct {
 	isWhole bool
 	// commits are in order, and have no outcomes.
 	commits []keytable.Entry
-	// These are zero if there is no such key. lastOther is the last expiry of those that are not known to be commits.
-	firstExpiry, lastExpiry, lastOther time.Time
+	// These are zero if there is no key.
+	firstExpiry, lastExpiry time.Time
 }
 
 func survey(s programs.System) (keys sample, err error) {
 	keys.isWhole, err = keytable.Sample(s, sampledPages, func(e keytable.Entry) {
 		keys.firstExpiry, keys.lastExpiry = task.Earlier(cmp.Or(keys.firstExpiry, e.Expiry), e.Expiry), task.Later(keys.lastExpiry, e.Expiry)
-		if row, unread := decodeRow(e.Outcome, e.Digest, e.Expiry); unread != nil || row.Fate != Committed {
-			keys.lastOther = task.Later(keys.lastOther, e.Expiry)
-			return
+		if row, unread := decodeRow(e.Outcome, e.Digest, e.Expiry); unread == nil && row.Fate == Committed {
+			e.Outcome = nil
+			keys.commits = append(keys.commits, e)
 		}
-		e.Outcome = nil
-		keys.commits = append(keys.commits, e)
 	})
 	slices.SortFunc(keys.commits, func(a, b keytable.Entry) int { return cmp.Compare(a.Position, b.Position) })
 	return keys, err
 }
 
-func (keys sample) lastCommit() keytable.Entry {
-	if len(keys.commits) == 0 {
-		return keytable.Entry{}
+// endOfLevel2 returns the latest time at which a lower level than 3 can have stored a key, if they all had the default life.
+func (keys sample) endOfLevel2(lastStored time.Time) time.Time {
+	if i := slices.IndexFunc(keys.commits, isOfLevel3); i >= 0 {
+		return task.Earlier(lastStored, keys.commits[i].Expiry.Add(-roster.DefaultKeyLifetime))
 	}
-	return keys.commits[len(keys.commits)-1]
+	return lastStored
 }

@@ -156,6 +156,9 @@ func (h *head) runNext() (bool, error) {
 	if raised, err := h.raiseLevel(); raised || err != nil {
 		return raised, err
 	}
+	if leapt, err := h.leapAfterRise(); leapt || err != nil {
+		return leapt, err
+	}
 	if checked, err := h.checkQuarantine(); checked || err != nil || !h.hasWaiting() || h.awaitsLinks() {
 		return checked, err
 	}

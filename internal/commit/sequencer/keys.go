@@ -44,6 +44,9 @@ func (h *head) gather(j *job, member string) (f ledger.Facts, err error) {
 		f.Kind = ledger.Cancellation
 	}
 	line := ledger.Line{History: h.Replica.State().History(), Position: h.position, Forgettings: h.roster.Forgettings}
+	if line.Forgettings.Horizon().Inherited && j.tx.GetMadeAfter() != nil {
+		line.Joined = h.roster.Devices.Get(j.from).Since
+	}
 	var isPlaced bool
 	if f.MadeAfter, isPlaced = line.Place(j.tx, j.submit.GetOrdered()); !isPlaced {
 		if f.MadeAfter, err = h.placeInOldQueue(j); err != nil {

@@ -39,19 +39,23 @@ func (h *head) examineContinuity() error {
 	}
 	row, err := h.memory.row(selectRow, []byte(leaderRow))
 	// An earlier run may have had the reboot. Among several voters, another leader's name is no sign of that.
-	voters := council.Devices(h.Replica.State().Council())
-	mayHaveRebooted := h.OldSeat && h.roster.Changelog.From <= h.openedAt && len(voters) == 1
+	mayHaveRebooted := h.OldSeat && h.roster.Changelog.From <= h.openedAt && len(council.Devices(h.Replica.State().Council())) == 1
 	switch {
 	case err != nil:
 	case bytes.Equal(column[[]byte](row, 0), h.incarnation()):
 		h.continuity = named
 	// With an older voter there are several, and so a rollback of one loses nothing.
-	case (h.Unproven || mayHaveRebooted) && (h.LacksLeaps == nil || !slices.ContainsFunc(voters, h.LacksLeaps)):
+	case (h.Unproven || mayHaveRebooted) && !h.mayBreakChangelog():
 		h.continuity = doubted
 	default:
 		h.continuity = unnamed
 	}
 	return err
+}
+
+// mayBreakChangelog reports whether some voter would take a leap for a gap in its own.
+func (h *head) mayBreakChangelog() bool {
+	return h.roster.Changelog.Keep != 0 && h.LacksLeaps != nil && slices.ContainsFunc(council.Devices(h.Replica.State().Council()), h.LacksLeaps)
 }
 
 // mustLeap lets a history close without a leap, which would take it past the recovery that holds all its commits. The caller holds h.mu.
@@ -82,14 +86,20 @@ func (h *head) leap() (bool, error) {
 	if task.Locked(&h.mu, func() { due = h.mustLeap() }); !due {
 		return false, nil
 	}
+	h.continuity = unnamed
+	return true, h.leapPast(h.open.now, "a reboot may have hidden a rollback")
+}
+
+// leapPast fills the open batch with a leap over every position that any history can have given out by a time.
+func (h *head) leapPast(at time.Time, reason string) error {
 	b, from := h.open, h.position
-	if b.commits != 0 || !b.recorded {
+	if b.commits != 0 || b.leap != 0 {
 		panic("sequencer: a leap must have a record of its own")
 	}
-	h.position, h.continuity, h.signed = council.Beyond(from, b.now), unnamed, true
+	h.position, h.signed = council.Beyond(from, at), true
 	b.leap = h.position - from
-	h.Logger.Info("the positions leap, since a reboot may have hidden a rollback", "from", from, "to", h.position)
-	return true, h.writer.System(func(s programs.System) error { return signLeap(s, h.nonce, from, h.position) })
+	h.Logger.Info("the positions leap, since "+reason, "from", from, "to", h.position)
+	return h.writer.System(func(s programs.System) error { return signLeap(s, h.nonce, from, h.position) })
 }
 
 // nameLeader precedes the cut of a batch.

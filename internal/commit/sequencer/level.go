@@ -2,8 +2,10 @@ package sequencer
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/commit/ledger"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -62,4 +64,25 @@ func (h *head) inheritKeys() error {
 		}
 		return h.noteForgettings(s, inherited)
 	})
+}
+
+// leapAfterRise gives a device of an earlier level a way to show that its write follows an inherited forgetting: a position that
+// no rollback can have given out before. It waits for no job, since such a device may only be reading.
+// It reports whether it has filled a batch.
+func (h *head) leapAfterRise() (bool, error) {
+	horizon := h.roster.Forgettings.Horizon()
+	if !horizon.Inherited || horizon.LeaptTo != 0 || h.roster.Closed() != nil || h.mayBreakChangelog() || h.open != nil {
+		return false, nil
+	}
+	h.nonce = ids.Nonce() // a tenure's commits must all follow its leap, or they would pass for part of it
+	if err := h.openBatch(time.Now()); err != nil {
+		return false, err
+	}
+	// Going no further keeps it below a recovery that these voters have yet to hear of.
+	if err := h.leapPast(time.Unix(horizon.SpentBy, 0), "an earlier level may have dropped keys"); err != nil {
+		return false, err
+	}
+	forgettings := slices.Clone(h.roster.Forgettings)
+	forgettings[0].LeaptTo = h.position
+	return true, h.writer.System(func(s programs.System) error { return h.noteForgettings(s, forgettings) })
 }

@@ -56,11 +56,17 @@ func TestAnUpgradeThatCountsAsAForgettingIsACommitOfTheHistory(t *testing.T) {
 				c.must(err)
 				phone.wantOutcome(late, outbox.Committed)
 				phone.wantCount(strand.Fresh, paid+1)
-				if at := admin.mustExec(increment).Position; at != position+2 {
-					c.Errorf("the strand has gone from %d to %d", last.Position, at)
+				r, err := admin.strand().Roster()
+				c.must(err)
+				leaptTo := r.Forgettings.Horizon().LeaptTo
+				resumed := max(position, leaptTo)
+				if at := admin.mustExec(increment).Position; at != resumed+2 || (leaptTo > position) != (want == outbox.Spent) {
+					c.Errorf("the strand has gone from %d to %d, by a leap to %d", last.Position, at, leaptTo)
 				}
-				for at := began; at <= position+2; at++ {
-					c.must(admin.strand().AtPosition(c.Context(), at, func(engine.Base, engine.Mark) error { return nil }))
+				for _, span := range [][2]uint64{{began, position}, {resumed, resumed + 2}} {
+					for at := span[0]; at <= span[1]; at++ {
+						c.must(admin.strand().AtPosition(c.Context(), at, func(engine.Base, engine.Mark) error { return nil }))
+					}
 				}
 			})
 		})

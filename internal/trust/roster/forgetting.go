@@ -18,11 +18,16 @@ type Forgetting struct {
 	Position uint64
 	// SpentBy is by the strand's clock, in Unix seconds.
 	SpentBy int64
-	// Backdated says that it was made after its position had committed, so that a device may follow it and never have heard of it.
-	Backdated bool `json:",omitempty"`
-	// Inherited says that it stands for the keys that the levels below 4 dropped by themselves.
+	// Inherited says that it stands for the keys that the levels below 4 dropped by themselves. It may have been made long after
+	// its position had committed, so a device can follow it and never have heard of it.
 	Inherited bool `json:",omitempty"`
+	// LeaptTo is where the positions have leapt after an inherited one, or 0 if they have yet to.
+	// No history gave out so high a position before SpentBy, not even one that a rollback has lost.
+	LeaptTo uint64 `json:",omitempty"`
 }
+
+// IsShownBy reports whether a device that has heard of a position has thereby heard of the strand since the forgetting.
+func (f Forgetting) IsShownBy(position uint64) bool { return f.LeaptTo != 0 && position >= f.LeaptTo }
 
 // Mark tells it from any other, in any history, and from one that has its position after a rollback. The zero value's is 0.
 func (f Forgetting) Mark() uint64 {
@@ -97,14 +102,14 @@ func (f Forgettings) Step(position uint64, now time.Time, life time.Duration, is
 
 func decodeForgettings(stored []*rosterpb.Forgetting) (f Forgettings) {
 	for _, m := range stored {
-		f = append(f, Forgetting{m.GetPosition(), m.GetSpentBy(), m.GetBackdated(), m.GetInherited()})
+		f = append(f, Forgetting{m.GetPosition(), m.GetSpentBy(), m.GetInherited(), m.GetLeaptTo()})
 	}
 	return f
 }
 
 func (f Forgettings) encode() (stored []*rosterpb.Forgetting) {
 	for _, forgetting := range f {
-		stored = append(stored, &rosterpb.Forgetting{Position: forgetting.Position, SpentBy: forgetting.SpentBy, Backdated: forgetting.Backdated, Inherited: forgetting.Inherited})
+		stored = append(stored, &rosterpb.Forgetting{Position: forgetting.Position, SpentBy: forgetting.SpentBy, Inherited: forgetting.Inherited, LeaptTo: forgetting.LeaptTo})
 	}
 	return stored
 }

@@ -12,8 +12,8 @@ var runsLedgerPlants = flag.Bool("ledger-plants", false, "build and run the ledg
 
 const (
 	ledgerDir = "internal/commit/ledger/"
-	placing   = "	known := tx.GetUnknownFrom() - 1\n"
-	isRecent  = " && tx.GetQueuedMs()/1000 >= horizon.SpentBy { return Present, known }\n"
+	placing   = "	madeAfter, next = q.byPosition(tx, isLast)\n"
+	isRecent  = " && tx.GetQueuedMs()/1000 >= forgettings.Horizon().SpentBy { return Present, next }\n"
 )
 
 var (
@@ -35,6 +35,8 @@ var ledgerPlants = map[string]struct {
 	"paused-machine-dates-a-write":     {"a write ran twice", []edit{{ledgerDir + "place.go", placing, placing + "if tx.GetQueuedMs() != 0 && tx.GetWaitedMs() == 0" + isRecent}}},
 	"own-commit-places-a-backlog":      {"a write ran twice", []edit{{ledgerDir + "place.go", "min(known, q.NextMadeAfter)", "known"}}},
 	"lost-commit-places-a-backlog":     {"a write ran twice", []edit{{ledgerDir + "place.go", "max(q.LatestCommit, q.Forked)", "q.LatestCommit"}}},
+	"rollback-places-an-old-phone":     {"a write ran twice", []edit{{ledgerDir + "place.go", "!f.IsShownBy(madeAfter) {", "(!f.Inherited || tx.GetQueuedMs() != 0 && tx.GetQueuedMs()/1000 < f.SpentBy) {"}}},
+	"own-clock-places-an-upgraded-one": {"a write ran twice", []edit{{ledgerDir + "place.go", "tx.GetWaitedMs() == 0 && ", ""}}},
 	"upgrade-is-no-forgetting":         {"a write ran twice", []edit{{ledgerDir + "upgrade.go", "now.Sub(r.Founded()) < life", "true"}}},
 	"expired-key-swallows-a-write":     {"an old commit swallowed a new write", []edit{{ledgerDir + "ledger.go", " || row.Expiry <= f.Now.Unix()", ""}}},
 	"keys-free-themselves":             {"a write ran twice", []edit{{ledgerDir + "book.go", "time.Unix(t.Forgettings.Horizon().SpentBy, 0)", "t.Now"}}},

@@ -1746,8 +1746,8 @@ type Forgetting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	SpentBy       int64                  `protobuf:"varint,2,opt,name=spent_by,json=spentBy,proto3" json:"spent_by,omitempty"` // Unix seconds
-	Backdated     bool                   `protobuf:"varint,3,opt,name=backdated,proto3" json:"backdated,omitempty"`
 	Inherited     bool                   `protobuf:"varint,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	LeaptTo       uint64                 `protobuf:"varint,5,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1796,18 +1796,18 @@ func (x *Forgetting) GetSpentBy() int64 {
 	return 0
 }
 
-func (x *Forgetting) GetBackdated() bool {
-	if x != nil {
-		return x.Backdated
-	}
-	return false
-}
-
 func (x *Forgetting) GetInherited() bool {
 	if x != nil {
 		return x.Inherited
 	}
 	return false
+}
+
+func (x *Forgetting) GetLeaptTo() uint64 {
+	if x != nil {
+		return x.LeaptTo
+	}
+	return 0
 }
 
 // Pool is a pool's table. Package pool explains its fields.
@@ -2564,13 +2564,13 @@ const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\rJoinedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\t\x10\n" +
-	"\"\x7f\n" +
+	"\"\x82\x01\n" +
 	"\n" +
 	"Forgetting\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x19\n" +
 	"\bspent_by\x18\x02 \x01(\x03R\aspentBy\x12\x1c\n" +
-	"\tbackdated\x18\x03 \x01(\bR\tbackdated\x12\x1c\n" +
-	"\tinherited\x18\x04 \x01(\bR\tinherited\"\x9a\x01\n" +
+	"\tinherited\x18\x04 \x01(\bR\tinherited\x12\x19\n" +
+	"\bleapt_to\x18\x05 \x01(\x04R\aleaptToJ\x04\b\x03\x10\x04\"\x9a\x01\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12(\n" +
 	"\x10replace_after_ms\x18\x02 \x01(\x03R\x0ereplaceAfterMs\x12\x1f\n" +
