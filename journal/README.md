@@ -107,6 +107,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Voters that forget, and voters that have left](seats-and-councils.md)
 - [Slow is not dead](liveness.md)
 - [The lead moves by comparison](slow-leaders.md)
+- [A host that is short of time](short-hosts.md)
 - [Voters that sleep](voters-that-sleep.md)
 - [Idle strands, and waking them](idle-strands.md)
 - [Seeing that an idle strand lacks a voter](health.md)

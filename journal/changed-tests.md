@@ -763,3 +763,8 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | `TestAnUpgradedPhonesOwnDateShowsThatItsRepeatIsOld` became `TestAnUpgradedPhoneNeedsMoreThanAPositionThatARollbackMayHaveGivenOutTwice` | A date by the device's own clock now refuses, where two cases let it run. It has four more cases | PENDING |
 | `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue` has 120 more seeds, and its phones of level 4 send their dates. `TestNoRepeatOutlivesItsKeyUnnoticedAtTheUpgrade` has 150 more, and tries each repeat by its date alone | The earlier seeds draw the same numbers. The plants of dates moved with the line that they edit | PENDING |
 | `TestAnUpgradeThatCountsAsAForgettingIsACommitOfTheHistory` expects a leap exactly where a key may have been dropped, and reads every position on both sides of it | The positions leap on purpose | PENDING |
+### Hosts that are short of time
+
+| Test | Why | Verdict |
+|---|---|---|
+| `TestOnlyTimeSpentInSurgesUsesUpTheExcuse` demands the right answer | It was expected to fail, and its fault is gone. Its numbers are the same | PENDING |

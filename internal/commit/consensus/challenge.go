@@ -24,6 +24,7 @@ import (
 // challenging is a member's part in moving the lead to a faster voter.
 type challenging struct {
 	panel *vitals.Panel
+	work  vitals.Work
 	// sparedUntil is how long the leader stays for anything but a severe gain. It was handed the lead for some purpose, or is amid long work.
 	sparedUntil time.Time
 	// contest is nil unless the present leader, or the last, has been challenged.
@@ -67,7 +68,11 @@ func (g *Group) contested(now time.Time) *contest {
 // tookEntries follows each append. A small gain is taken only now, when the payment is on its way and needn't wait for the election.
 func (g *Group) tookEntries(now time.Time, bytes int) {
 	g.panel.Worked(now, g.device(g.leader), bytes)
+	g.work.Add(now, bytes)
 	g.challenge(now, 0)
+	if !now.Before(g.sparedUntil) && g.panel.Relieves(now, g.device(g.leader), &g.work) && g.mayChallenge(now) {
+		g.askForBacking(now)
+	}
 }
 
 // challengeIfAwaited keeps looking for a while after a device has waited in vain, since the voters take that long to compare.
@@ -86,16 +91,19 @@ func (g *Group) challenge(now time.Time, least time.Duration) {
 	if now.Before(g.sparedUntil) {
 		least = vitals.Severe
 	}
-	gain := g.panel.Gain(now, g.device(g.leader))
-	if gain <= least {
-		return
+	if gain := g.panel.Gain(now, g.device(g.leader)); gain > least && g.mayChallenge(now) && g.panel.MayMove(now, gain) {
+		g.askForBacking(now)
 	}
+}
+
+func (g *Group) mayChallenge(now time.Time) bool {
 	if c := g.contest; c != nil && c.term == g.term && (now.Before(c.retryAt) || now.Before(c.backedUntil)) {
-		return
+		return false
 	}
-	if !g.mayLead(g.Seat) || !g.Host.Fit() || !g.panel.MayMove(now, gain) {
-		return
-	}
+	return g.mayLead(g.Seat) && g.Host.Fit()
+}
+
+func (g *Group) askForBacking(now time.Time) {
 	c := g.contested(now)
 	c.tries++
 	c.retryAt, c.openUntil = now.Add(task.Backoff(c.tries, 2*beat, lastRecall)), now.Add(overdue)

@@ -24,6 +24,7 @@ func (n *monitored) Vitals(bool) *wire.Vitals {
 	return &wire.Vitals{SyncUs: vitals.Micros(n.syncTime())}
 }
 func (*monitored) Route(ids.Device) link.Count          { return link.Count{} }
+func (n *monitored) Lag() time.Duration                 { return 0 }
 func (n *monitored) Send(to ids.Device, m *wire.Vitals) { n.send(to, m) }
 func (n *monitored) StepAt(t time.Time)                 { n.task.KickAt(t) }
 

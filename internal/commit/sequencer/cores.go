@@ -47,6 +47,8 @@ type turn struct {
 	// The lock of cores guards both.
 	spent time.Duration
 	since time.Time
+	// asked is when it last joined the line, under the same lock.
+	asked time.Time
 }
 
 // take reports whether the strand has a core, and otherwise puts it in line. One that has a core gives it up for any that has had less.
@@ -71,7 +73,7 @@ func (t *turn) take() bool {
 	if at < 0 {
 		at = len(c.waiting)
 	}
-	c.waiting = slices.Insert(c.waiting, at, t)
+	c.waiting, t.asked = slices.Insert(c.waiting, at, t), time.Now()
 	c.grant(t)
 	return !t.since.IsZero()
 }
@@ -113,6 +115,16 @@ func (c *Cores) grant(caller *turn) {
 			t.granted()
 		}
 	}
+}
+
+// Lag is the longest that any strand now in line has waited for a core.
+func (c *Cores) Lag() (lag time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, t := range c.waiting {
+		lag = max(lag, time.Since(t.asked))
+	}
+	return lag
 }
 
 // hasSpare reports whether the heavy strands leave a processor for the loop.

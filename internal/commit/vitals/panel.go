@@ -154,6 +154,9 @@ func (p *Panel) Worked(now time.Time, leader ids.Device, bytes int) {
 	p.about(leader, func(place int) {
 		p.voters[place].led = now
 		p.voters[place].delivery.add(now, bytes)
+		if f := p.voters[place].fellow; f != nil {
+			f.work.Add(now, bytes)
+		}
 		p.load.add(now)
 		p.entries++
 		if p.entries >= entriesPerRound {
@@ -355,11 +358,11 @@ func (p *Panel) HoldsUpWrites(now time.Time, leader ids.Device) bool {
 	return slow > forgiven
 }
 
-// Prefers reports whether this node's own rounds bear out that a rival outdoes the leader. Either may be this node.
+// Prefers reports whether this node's own rounds bear out that a rival outdoes the leader, or can relieve it. Either may be this node.
 func (p *Panel) Prefers(now time.Time, rival, leader ids.Device) (prefers bool) {
 	p.about(leader, func(place int) {
 		other := p.placeOf(rival)
-		prefers = other >= 0 && p.compare(now, place, other, toAgree) > 0
+		prefers = other >= 0 && (p.compare(now, place, other, toAgree) > 0 || p.hasRoomFor(now, place, other))
 	})
 	return prefers
 }

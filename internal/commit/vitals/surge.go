@@ -26,8 +26,9 @@ type load struct {
 	// onTrial is the rate at tried, or 0 if a leader has looked slow since.
 	onTrial, carried float64
 	tried            time.Time
-	// The latest surge that made a leader look slow was first seen at began, and last at seen.
-	began, seen time.Time
+	// A surge last made a leader look slow at seen. By then it had done so for excused, with any that it closely followed.
+	seen    time.Time
+	excused time.Duration
 	// relay is this node's latest round trip to a relay.
 	relay time.Duration
 	// farAt is when a spell of very long ones last began or ended.
@@ -80,15 +81,18 @@ func (l *load) noteRelay(now time.Time, trip time.Duration) {
 func (l *load) followsFarRelays(now time.Time) bool { return now.Sub(l.farAt) < aftermath }
 
 func (l *load) excuse(now time.Time) {
-	if now.Sub(l.seen) > longestSurge {
-		l.began = now
+	if gap := now.Sub(l.seen); gap > longestSurge {
+		l.excused = 0
+	} else {
+		l.excused += min(gap, aftermath)
 	}
 	l.seen = now
 }
 
 // excuses reports whether a surge accounts for a slow leader.
 func (l *load) excuses(now time.Time) bool {
-	return now.Sub(l.seen) < aftermath && now.Sub(l.began) < longestSurge
+	since := now.Sub(l.seen)
+	return since < aftermath && l.excused+since < longestSurge
 }
 
 // A ping can't tell a link that has failed from one that a surge has filled, but the entries can. A full link delivers

@@ -86,7 +86,6 @@ func TestAnOverloadThatComesAsFewerAndLargerEntriesMovesNoLead(t *testing.T) {
 	}
 }
 
-// This test is expected to fail too.
 func TestOnlyTimeSpentInSurgesUsesUpTheExcuse(t *testing.T) {
 	var l load
 	now := time.Unix(1e9, 0)
@@ -96,8 +95,8 @@ func TestOnlyTimeSpentInSurgesUsesUpTheExcuse(t *testing.T) {
 			l.excuse(now)
 		}
 	}
-	if l.excuses(now) {
-		t.Error(faultIsGone)
+	if !l.excuses(now) {
+		t.Error("the pause between two surges counted")
 	}
 }
 

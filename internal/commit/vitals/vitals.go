@@ -33,6 +33,8 @@ const (
 type Node interface {
 	// Vitals returns a new message with this node's figures, but for its lateness. Its speed is needed only if asked for.
 	Vitals(withSpeed bool) *wire.Vitals
+	// Lag is how long the work that is first in line has waited for a core.
+	Lag() time.Duration
 	// Route counts the packets that this node has sent to another.
 	Route(to ids.Device) link.Count
 	Send(to ids.Device, m *wire.Vitals)
@@ -53,9 +55,10 @@ type Monitor struct {
 	active []*Panel
 	stepAt time.Time
 	// late is by how much the last step, at stepped, missed its time.
-	late    time.Duration
-	stepped time.Time
-	arrears arrears
+	late     time.Duration
+	stepped  time.Time
+	arrears  arrears
+	crowding crowding
 	// burdened is when some voter's transactions were last seen to take long, or a surge to slow it. Either makes the voters' speeds matter.
 	burdened time.Time
 	// forgot is when old rounds were last dropped.
@@ -70,6 +73,9 @@ type fellow struct {
 	// pings are the latest, oldest first, and answered is the latest that has an answer.
 	pings    []*ping
 	answered *ping
+	// work is what this node sees it lead, and relieveAt when this node may next take some of that.
+	work      Work
+	relieveAt time.Time
 }
 
 type ping struct {
@@ -96,7 +102,7 @@ func (m *Monitor) Step(now time.Time) {
 }
 
 func (m *Monitor) step(now time.Time) (pings []*ping) {
-	own := m.node.Vitals(m.speedMatters(now))
+	own, lag := m.node.Vitals(m.speedMatters(now)), m.node.Lag()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.stepAt.IsZero() || now.Before(m.stepAt) {
@@ -105,6 +111,7 @@ func (m *Monitor) step(now time.Time) (pings []*ping) {
 	m.late, m.stepped, m.stepAt = now.Sub(m.stepAt), now, time.Time{}
 	own.LateUs = Micros(m.late)
 	m.arrears.note(now, m.late)
+	m.crowding.note(now, max(m.late, lag))
 	m.noteBurden(now, own)
 	m.forget(now)
 	pingOnce := func(f *fellow) *ping {
@@ -161,29 +168,30 @@ func (m *Monitor) schedule(now time.Time) {
 
 // Receive takes a ping or an answer, and ignores one from any but a fellow voter.
 func (m *Monitor) Receive(now time.Time, from ids.Device, v *wire.Vitals) {
-	if late, asked := m.receive(now, from, v); asked {
+	if late, crowding := m.receive(now, from, v); crowding != nil {
 		own := m.node.Vitals(m.speedMatters(now))
-		own.Answers, own.LateUs = v.GetPing(), Micros(late)
+		own.Answers, own.LateUs, own.Crowding = v.GetPing(), Micros(late), crowding
 		m.node.Send(from, own)
 	}
 }
 
-func (m *Monitor) receive(now time.Time, from ids.Device, v *wire.Vitals) (late time.Duration, asked bool) {
+// receive returns the monitor's own figures, if they are asked for.
+func (m *Monitor) receive(now time.Time, from ids.Device, v *wire.Vitals) (late time.Duration, crowding *wire.Crowding) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	f := m.fellows[from]
 	if f == nil {
-		return 0, false
+		return 0, nil
 	}
 	if v.GetPing() != 0 {
 		if now.Sub(m.stepped) < 2*roundGap+m.late {
 			late = m.late
 		}
-		return late, true
+		return late, m.crowding.report(now)
 	}
 	i := slices.IndexFunc(f.pings, func(p *ping) bool { return p.id == v.GetAnswers() && p.answer == nil })
 	if i < 0 {
-		return 0, false
+		return 0, nil
 	}
 	p := f.pings[i]
 	p.answer, p.trip = v, now.Sub(p.sent)
@@ -191,7 +199,7 @@ func (m *Monitor) receive(now time.Time, from ids.Device, v *wire.Vitals) (late 
 		f.answered = p
 	}
 	m.noteBurden(now, v)
-	return 0, false
+	return 0, nil
 }
 
 func (m *Monitor) noteBurden(now time.Time, v *wire.Vitals) {

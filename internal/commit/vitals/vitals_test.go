@@ -41,6 +41,8 @@ type node struct {
 	// relayed counts its packets up to counted.
 	relayed link.Count
 	counted time.Time
+	// busyUntil is when its core will have done all that waits for it.
+	busyUntil time.Time
 }
 
 // ailment draws what a node adds to each message that it sends or gets, and to its figures.
@@ -93,6 +95,8 @@ func (n *node) Vitals(withSpeed bool) *wire.Vitals {
 	}
 	return v
 }
+
+func (n *node) Lag() time.Duration { return max(n.busyUntil.Sub(n.now), 0) }
 
 func (n *node) Route(to ids.Device) link.Count {
 	if n.route == nil {

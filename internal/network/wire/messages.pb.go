@@ -3614,7 +3614,9 @@ type Vitals struct {
 	// How long its disk took over the slower of its latest reads of pages. It is sent only when job_ns is asked for.
 	ReadUs uint32 `protobuf:"varint,11,opt,name=read_us,json=readUs,proto3" json:"read_us,omitempty"`
 	// As in Standing.
-	Sleeps        bool `protobuf:"varint,12,opt,name=sleeps,proto3" json:"sleeps,omitempty"`
+	Sleeps bool `protobuf:"varint,12,opt,name=sleeps,proto3" json:"sleeps,omitempty"`
+	// Only in answers, and absent before level 4.
+	Crowding      *Crowding `protobuf:"bytes,13,opt,name=crowding,proto3" json:"crowding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3733,6 +3735,67 @@ func (x *Vitals) GetSleeps() bool {
 	return false
 }
 
+func (x *Vitals) GetCrowding() *Crowding {
+	if x != nil {
+		return x.Crowding
+	}
+	return nil
+}
+
+// Crowding is how often work has waited for a node's cores, in thousandths of the time. It is counted over the last
+// two seconds and the last ten, and these are the lesser and the greater.
+type Crowding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Least         uint32                 `protobuf:"varint,1,opt,name=least,proto3" json:"least,omitempty"`
+	Most          uint32                 `protobuf:"varint,2,opt,name=most,proto3" json:"most,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Crowding) Reset() {
+	*x = Crowding{}
+	mi := &file_strandline_wire_messages_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Crowding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Crowding) ProtoMessage() {}
+
+func (x *Crowding) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_wire_messages_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Crowding.ProtoReflect.Descriptor instead.
+func (*Crowding) Descriptor() ([]byte, []int) {
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Crowding) GetLeast() uint32 {
+	if x != nil {
+		return x.Least
+	}
+	return 0
+}
+
+func (x *Crowding) GetMost() uint32 {
+	if x != nil {
+		return x.Most
+	}
+	return 0
+}
+
 // Stamp lets storage members watch one another's disks and clocks.
 type Stamp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3752,7 +3815,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[27]
+	mi := &file_strandline_wire_messages_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3764,7 +3827,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[27]
+	mi := &file_strandline_wire_messages_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3777,7 +3840,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{27}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Stamp) GetDisk() uint64 {
@@ -3841,7 +3904,7 @@ type StaleDisk struct {
 
 func (x *StaleDisk) Reset() {
 	*x = StaleDisk{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[28]
+	mi := &file_strandline_wire_messages_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +3916,7 @@ func (x *StaleDisk) String() string {
 func (*StaleDisk) ProtoMessage() {}
 
 func (x *StaleDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[28]
+	mi := &file_strandline_wire_messages_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +3929,7 @@ func (x *StaleDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StaleDisk.ProtoReflect.Descriptor instead.
 func (*StaleDisk) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{28}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StaleDisk) GetRun() uint64 {
@@ -3899,7 +3962,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[29]
+	mi := &file_strandline_wire_messages_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3911,7 +3974,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[29]
+	mi := &file_strandline_wire_messages_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3924,7 +3987,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{29}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Claim) GetSeat() uint64 {
@@ -4006,7 +4069,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[30]
+	mi := &file_strandline_wire_messages_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4018,7 +4081,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[30]
+	mi := &file_strandline_wire_messages_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4031,7 +4094,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{30}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Call) GetId() uint64 {
@@ -4391,7 +4454,7 @@ type FindStrands struct {
 
 func (x *FindStrands) Reset() {
 	*x = FindStrands{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[31]
+	mi := &file_strandline_wire_messages_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4403,7 +4466,7 @@ func (x *FindStrands) String() string {
 func (*FindStrands) ProtoMessage() {}
 
 func (x *FindStrands) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[31]
+	mi := &file_strandline_wire_messages_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4416,7 +4479,7 @@ func (x *FindStrands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStrands.ProtoReflect.Descriptor instead.
 func (*FindStrands) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{31}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FindStrands) GetToken() []byte {
@@ -4451,7 +4514,7 @@ type FoundStrands struct {
 
 func (x *FoundStrands) Reset() {
 	*x = FoundStrands{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[32]
+	mi := &file_strandline_wire_messages_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4463,7 +4526,7 @@ func (x *FoundStrands) String() string {
 func (*FoundStrands) ProtoMessage() {}
 
 func (x *FoundStrands) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[32]
+	mi := &file_strandline_wire_messages_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4476,7 +4539,7 @@ func (x *FoundStrands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundStrands.ProtoReflect.Descriptor instead.
 func (*FoundStrands) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{32}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FoundStrands) GetStrands() []*FoundStrands_Strand {
@@ -4516,7 +4579,7 @@ type Live struct {
 
 func (x *Live) Reset() {
 	*x = Live{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[33]
+	mi := &file_strandline_wire_messages_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4528,7 +4591,7 @@ func (x *Live) String() string {
 func (*Live) ProtoMessage() {}
 
 func (x *Live) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[33]
+	mi := &file_strandline_wire_messages_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4541,7 +4604,7 @@ func (x *Live) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Live.ProtoReflect.Descriptor instead.
 func (*Live) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{33}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Live) GetSeen() [][]byte {
@@ -4603,7 +4666,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[34]
+	mi := &file_strandline_wire_messages_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4615,7 +4678,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[34]
+	mi := &file_strandline_wire_messages_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4628,7 +4691,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{34}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Cancel) GetId() uint64 {
@@ -4650,7 +4713,7 @@ type ResultsAt struct {
 
 func (x *ResultsAt) Reset() {
 	*x = ResultsAt{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[35]
+	mi := &file_strandline_wire_messages_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4662,7 +4725,7 @@ func (x *ResultsAt) String() string {
 func (*ResultsAt) ProtoMessage() {}
 
 func (x *ResultsAt) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[35]
+	mi := &file_strandline_wire_messages_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4675,7 +4738,7 @@ func (x *ResultsAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultsAt.ProtoReflect.Descriptor instead.
 func (*ResultsAt) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{35}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ResultsAt) GetIndex() uint64 {
@@ -4704,7 +4767,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[36]
+	mi := &file_strandline_wire_messages_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4716,7 +4779,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[36]
+	mi := &file_strandline_wire_messages_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4729,7 +4792,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{36}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Outline) GetWhole() bool {
@@ -4768,7 +4831,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[37]
+	mi := &file_strandline_wire_messages_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4780,7 +4843,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[37]
+	mi := &file_strandline_wire_messages_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4793,7 +4856,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{37}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -4864,7 +4927,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[38]
+	mi := &file_strandline_wire_messages_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4876,7 +4939,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[38]
+	mi := &file_strandline_wire_messages_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4889,7 +4952,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{38}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -4930,7 +4993,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[39]
+	mi := &file_strandline_wire_messages_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4942,7 +5005,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[39]
+	mi := &file_strandline_wire_messages_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4955,7 +5018,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{39}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -5027,7 +5090,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[40]
+	mi := &file_strandline_wire_messages_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5039,7 +5102,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[40]
+	mi := &file_strandline_wire_messages_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5052,7 +5115,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{40}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -5183,7 +5246,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[41]
+	mi := &file_strandline_wire_messages_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5195,7 +5258,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[41]
+	mi := &file_strandline_wire_messages_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5208,7 +5271,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{41}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{42}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -5229,7 +5292,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[42]
+	mi := &file_strandline_wire_messages_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5241,7 +5304,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[42]
+	mi := &file_strandline_wire_messages_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5254,7 +5317,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{42}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Ticket) GetName() string {
@@ -5311,7 +5374,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[43]
+	mi := &file_strandline_wire_messages_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5323,7 +5386,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[43]
+	mi := &file_strandline_wire_messages_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5336,7 +5399,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{43}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -5366,7 +5429,7 @@ type Tip struct {
 
 func (x *Tip) Reset() {
 	*x = Tip{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[44]
+	mi := &file_strandline_wire_messages_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5378,7 +5441,7 @@ func (x *Tip) String() string {
 func (*Tip) ProtoMessage() {}
 
 func (x *Tip) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[44]
+	mi := &file_strandline_wire_messages_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5391,7 +5454,7 @@ func (x *Tip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tip.ProtoReflect.Descriptor instead.
 func (*Tip) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{44}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Tip) GetHistory() uint64 {
@@ -5427,7 +5490,7 @@ type FoundStrands_Strand struct {
 
 func (x *FoundStrands_Strand) Reset() {
 	*x = FoundStrands_Strand{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[45]
+	mi := &file_strandline_wire_messages_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5439,7 +5502,7 @@ func (x *FoundStrands_Strand) String() string {
 func (*FoundStrands_Strand) ProtoMessage() {}
 
 func (x *FoundStrands_Strand) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[45]
+	mi := &file_strandline_wire_messages_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5452,7 +5515,7 @@ func (x *FoundStrands_Strand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundStrands_Strand.ProtoReflect.Descriptor instead.
 func (*FoundStrands_Strand) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{32, 0}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *FoundStrands_Strand) GetId() []byte {
@@ -5823,7 +5886,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x14\n" +
 	"\x05backs\x18\x05 \x01(\bR\x05backs\x12!\n" +
-	"\fneeds_leader\x18\x06 \x01(\bR\vneedsLeader\"\xc2\x02\n" +
+	"\fneeds_leader\x18\x06 \x01(\bR\vneedsLeader\"\xf9\x02\n" +
 	"\x06Vitals\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x06R\x04ping\x12\x18\n" +
 	"\aanswers\x18\x02 \x01(\x06R\aanswers\x12\x17\n" +
@@ -5838,7 +5901,11 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"relay_lost\x18\n" +
 	" \x01(\rR\trelayLost\x12\x17\n" +
 	"\aread_us\x18\v \x01(\rR\x06readUs\x12\x16\n" +
-	"\x06sleeps\x18\f \x01(\bR\x06sleeps\"\xc5\x01\n" +
+	"\x06sleeps\x18\f \x01(\bR\x06sleeps\x125\n" +
+	"\bcrowding\x18\r \x01(\v2\x19.strandline.wire.CrowdingR\bcrowding\"4\n" +
+	"\bCrowding\x12\x14\n" +
+	"\x05least\x18\x01 \x01(\rR\x05least\x12\x12\n" +
+	"\x04most\x18\x02 \x01(\rR\x04most\"\xc5\x01\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12!\n" +
@@ -6005,7 +6072,7 @@ func file_strandline_wire_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_strandline_wire_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_strandline_wire_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_strandline_wire_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_strandline_wire_messages_proto_goTypes = []any{
 	(Reason)(0),                 // 0: strandline.wire.Reason
 	(Cause)(0),                  // 1: strandline.wire.Cause
@@ -6038,25 +6105,26 @@ var file_strandline_wire_messages_proto_goTypes = []any{
 	(*Peer)(nil),                // 28: strandline.wire.Peer
 	(*Challenge)(nil),           // 29: strandline.wire.Challenge
 	(*Vitals)(nil),              // 30: strandline.wire.Vitals
-	(*Stamp)(nil),               // 31: strandline.wire.Stamp
-	(*StaleDisk)(nil),           // 32: strandline.wire.StaleDisk
-	(*Claim)(nil),               // 33: strandline.wire.Claim
-	(*Call)(nil),                // 34: strandline.wire.Call
-	(*FindStrands)(nil),         // 35: strandline.wire.FindStrands
-	(*FoundStrands)(nil),        // 36: strandline.wire.FoundStrands
-	(*Live)(nil),                // 37: strandline.wire.Live
-	(*Cancel)(nil),              // 38: strandline.wire.Cancel
-	(*ResultsAt)(nil),           // 39: strandline.wire.ResultsAt
-	(*Outline)(nil),             // 40: strandline.wire.Outline
-	(*Step)(nil),                // 41: strandline.wire.Step
-	(*LogAfter)(nil),            // 42: strandline.wire.LogAfter
-	(*Enlist)(nil),              // 43: strandline.wire.Enlist
-	(*Reply)(nil),               // 44: strandline.wire.Reply
-	(*Unknown)(nil),             // 45: strandline.wire.Unknown
-	(*Ticket)(nil),              // 46: strandline.wire.Ticket
-	(*Whereabouts)(nil),         // 47: strandline.wire.Whereabouts
-	(*Tip)(nil),                 // 48: strandline.wire.Tip
-	(*FoundStrands_Strand)(nil), // 49: strandline.wire.FoundStrands.Strand
+	(*Crowding)(nil),            // 31: strandline.wire.Crowding
+	(*Stamp)(nil),               // 32: strandline.wire.Stamp
+	(*StaleDisk)(nil),           // 33: strandline.wire.StaleDisk
+	(*Claim)(nil),               // 34: strandline.wire.Claim
+	(*Call)(nil),                // 35: strandline.wire.Call
+	(*FindStrands)(nil),         // 36: strandline.wire.FindStrands
+	(*FoundStrands)(nil),        // 37: strandline.wire.FoundStrands
+	(*Live)(nil),                // 38: strandline.wire.Live
+	(*Cancel)(nil),              // 39: strandline.wire.Cancel
+	(*ResultsAt)(nil),           // 40: strandline.wire.ResultsAt
+	(*Outline)(nil),             // 41: strandline.wire.Outline
+	(*Step)(nil),                // 42: strandline.wire.Step
+	(*LogAfter)(nil),            // 43: strandline.wire.LogAfter
+	(*Enlist)(nil),              // 44: strandline.wire.Enlist
+	(*Reply)(nil),               // 45: strandline.wire.Reply
+	(*Unknown)(nil),             // 46: strandline.wire.Unknown
+	(*Ticket)(nil),              // 47: strandline.wire.Ticket
+	(*Whereabouts)(nil),         // 48: strandline.wire.Whereabouts
+	(*Tip)(nil),                 // 49: strandline.wire.Tip
+	(*FoundStrands_Strand)(nil), // 50: strandline.wire.FoundStrands.Strand
 }
 var file_strandline_wire_messages_proto_depIdxs = []int32{
 	9,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
@@ -6067,14 +6135,14 @@ var file_strandline_wire_messages_proto_depIdxs = []int32{
 	25, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
 	26, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
 	28, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
-	34, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	44, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	45, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	46, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
-	32, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
+	35, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
+	45, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	46, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	47, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	33, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	13, // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	12, // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
-	38, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
+	39, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
 	30, // 16: strandline.wire.Envelope.vitals:type_name -> strandline.wire.Vitals
 	20, // 17: strandline.wire.Envelope.synced:type_name -> strandline.wire.Synced
 	10, // 18: strandline.wire.Envelope.busy:type_name -> strandline.wire.Busy
@@ -6083,10 +6151,10 @@ var file_strandline_wire_messages_proto_depIdxs = []int32{
 	2,  // 21: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
 	7,  // 22: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
 	5,  // 23: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
-	31, // 24: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
-	31, // 25: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
+	32, // 24: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
+	32, // 25: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
 	12, // 26: strandline.wire.Standing.upload:type_name -> strandline.wire.Upload
-	33, // 27: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
+	34, // 27: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
 	14, // 28: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
 	15, // 29: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
 	24, // 30: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
@@ -6104,34 +6172,35 @@ var file_strandline_wire_messages_proto_depIdxs = []int32{
 	24, // 42: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
 	3,  // 43: strandline.wire.Follow.use:type_name -> strandline.wire.Follow.Use
 	27, // 44: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	31, // 45: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	32, // 45: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
 	7,  // 46: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
 	29, // 47: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
-	33, // 48: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
-	31, // 49: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	43, // 50: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	41, // 51: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	40, // 52: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	42, // 53: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	42, // 54: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	39, // 55: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
-	35, // 56: strandline.wire.Call.find_strands:type_name -> strandline.wire.FindStrands
-	8,  // 57: strandline.wire.Call.warrant:type_name -> strandline.wire.Signature
-	33, // 58: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
-	31, // 59: strandline.wire.Call.stamp:type_name -> strandline.wire.Stamp
-	37, // 60: strandline.wire.Call.live:type_name -> strandline.wire.Live
-	49, // 61: strandline.wire.FoundStrands.strands:type_name -> strandline.wire.FoundStrands.Strand
-	8,  // 62: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	5,  // 63: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	5,  // 64: strandline.wire.Reply.next_failed:type_name -> strandline.wire.Failure
-	7,  // 65: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	7,  // 66: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	48, // 67: strandline.wire.Whereabouts.tips:type_name -> strandline.wire.Tip
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	34, // 48: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
+	31, // 49: strandline.wire.Vitals.crowding:type_name -> strandline.wire.Crowding
+	32, // 50: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
+	44, // 51: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	42, // 52: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	41, // 53: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	43, // 54: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	43, // 55: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	40, // 56: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
+	36, // 57: strandline.wire.Call.find_strands:type_name -> strandline.wire.FindStrands
+	8,  // 58: strandline.wire.Call.warrant:type_name -> strandline.wire.Signature
+	34, // 59: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
+	32, // 60: strandline.wire.Call.stamp:type_name -> strandline.wire.Stamp
+	38, // 61: strandline.wire.Call.live:type_name -> strandline.wire.Live
+	50, // 62: strandline.wire.FoundStrands.strands:type_name -> strandline.wire.FoundStrands.Strand
+	8,  // 63: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	5,  // 64: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	5,  // 65: strandline.wire.Reply.next_failed:type_name -> strandline.wire.Failure
+	7,  // 66: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	7,  // 67: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	49, // 68: strandline.wire.Whereabouts.tips:type_name -> strandline.wire.Tip
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_strandline_wire_messages_proto_init() }
@@ -6164,7 +6233,7 @@ func file_strandline_wire_messages_proto_init() {
 	file_strandline_wire_messages_proto_msgTypes[11].OneofWrappers = []any{}
 	file_strandline_wire_messages_proto_msgTypes[22].OneofWrappers = []any{}
 	file_strandline_wire_messages_proto_msgTypes[24].OneofWrappers = []any{}
-	file_strandline_wire_messages_proto_msgTypes[30].OneofWrappers = []any{
+	file_strandline_wire_messages_proto_msgTypes[31].OneofWrappers = []any{
 		(*Call_Pages)(nil),
 		(*Call_RemoteRead)(nil),
 		(*Call_Enlist)(nil),
@@ -6191,7 +6260,7 @@ func file_strandline_wire_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_wire_messages_proto_rawDesc), len(file_strandline_wire_messages_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

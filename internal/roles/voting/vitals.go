@@ -78,6 +78,8 @@ func lacksRelay(relays []link.RelayState) bool {
 	return len(relays) > 0 && !slices.ContainsFunc(relays, func(r link.RelayState) bool { return r.Reserved || r.Crowded })
 }
 
+func (n *monitored) Lag() time.Duration { return max(n.device.Network.Loop().Lag(), n.cores.Lag()) }
+
 func (n *monitored) Route(to ids.Device) link.Count { return n.device.Network.Estimate(to).Total }
 
 func (n *monitored) Send(to ids.Device, m *wire.Vitals) {
