@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/strands/poolclient"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -54,7 +55,7 @@ func DraftRecoveryKey() string { return invite.NewKeyForAll().String() }
 
 // CommitRecoveryKey is [Node.NewRecoveryKey] for a draft. It can be repeated, to see which strands are still to do.
 func (n *Node) CommitRecoveryKey(ctx context.Context, draft string) (KeyForAll, error) {
-	key, private, err := parseKeyForAll(draft)
+	key, private, err := invite.ParseKeyForAll(draft)
 	if err != nil {
 		return KeyForAll{}, err
 	}
@@ -73,24 +74,13 @@ func (n *Node) CommitRecoveryKey(ctx context.Context, draft string) (KeyForAll, 
 	return KeyForAll{key.String(), slices.DeleteFunc(append([]StrandOutcome{}, outcomes...), func(o StrandOutcome) bool { return o.ID == "" })}, nil
 }
 
-func parseKeyForAll(text string) (invite.RecoveryKey, ed25519.PrivateKey, error) {
-	key, err := invite.ParseRecoveryKey(text)
-	if err != nil {
-		return key, nil, err
-	} else if !key.ForAll() {
-		return key, nil, failure.New(ErrInviteInvalid, "the recovery key is for one strand, so it goes with that strand's address")
-	}
-	private, err := key.Private(ids.Strand{})
-	return key, private, err
-}
-
 // JoinAll puts this device in the place of the one that made a key with [Node.NewRecoveryKey], in each of its strands on the
 // pool with that address. It takes the key from o.RecoveryKey, and is otherwise [Node.Join] for each.
 //
 // It returns every strand that it has found, even with an error. After [ErrUnknownOutcome] some are still to do, or there may
 // be others: call it again. One that refuses the key is no error unless all do, since a repeat can't help.
 func (n *Node) JoinAll(ctx context.Context, pool string, o JoinOptions) ([]StrandOutcome, error) {
-	_, private, err := parseKeyForAll(o.RecoveryKey)
+	_, private, err := invite.ParseKeyForAll(o.RecoveryKey)
 	if err := cmp.Or(err, roster.CheckName(o.DeviceName)); err != nil {
 		return nil, err
 	}
@@ -100,7 +90,7 @@ func (n *Node) JoinAll(ctx context.Context, pool string, o JoinOptions) ([]Stran
 	}
 	found, unfinished := n.node().FindStrands(ctx, p, private)
 	if len(found) == 0 {
-		return nil, cmp.Or[error](unfinished, failure.New(ErrNotFound, "no strand on the pool knows the recovery key: it is for another pool, or its device has made a newer one"))
+		return nil, unfinished
 	}
 	outcomes := make([]StrandOutcome, len(found))
 	var joins errgroup.Group
@@ -141,22 +131,17 @@ func judgeReturn(outcomes []StrandOutcome, unsearched error) error {
 	return nil
 }
 
-func (n *Node) rejoin(ctx context.Context, found node.FoundStrand, o JoinOptions) StrandOutcome {
+func (n *Node) rejoin(ctx context.Context, found poolclient.FoundStrand, o JoinOptions) StrandOutcome {
 	id, _ := ids.StrandFrom(found.GetId())
 	name, address := found.GetName(), found.GetAddress()
-	user, used := ids.DeviceFrom(found.GetUsedBy())
 	s, err := n.Strand(id.String())
-	switch {
-	case found.Disputed:
-		err = failure.New(ErrConflict, "the pool's hosts disagree on which devices store the strand. If that lasts, ask a member for its address, and join with that")
+	switch refusal := found.Refusal(n.node().Device()); {
+	case refusal != nil:
+		err = refusal
 	case address != "":
 		s, err = n.Join(ctx, address, o)
-	case used && user != n.node().Device():
-		err = roster.ErrKeyUsed
-	case !used:
-		err = roster.ErrKeyEnded
 	case err != nil || s.strand().Removed():
-		err = failure.New(ErrRemoved, "this device has used the key in this strand, and has since left it or been removed")
+		err = poolclient.ErrLeftSince
 	default: // an earlier call has got this far
 		err = s.finishReturning(ctx, o)
 	}

@@ -20,7 +20,6 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/device/node"
-	"github.com/strandline/strandline/internal/device/placement"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/mesh"
 	"github.com/strandline/strandline/internal/network/mesh/meshmetrics"
@@ -28,6 +27,7 @@ import (
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/migration"
+	"github.com/strandline/strandline/internal/strands/poolclient"
 	"github.com/strandline/strandline/internal/strands/recovery"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/invite"
@@ -247,7 +247,7 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 		}
 	}
 	inner := n.node()
-	var found placement.Pool
+	var found poolclient.Pool
 	if o.Pool != "" {
 		if found, err = inner.FindPool(ctx, o.Pool); err != nil {
 			return nil, err
@@ -280,7 +280,7 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 	return s, err
 }
 
-func (s *Strand) finishCreating(ctx context.Context, name string, o CreateOptions, found placement.Pool) error {
+func (s *Strand) finishCreating(ctx context.Context, name string, o CreateOptions, found poolclient.Pool) error {
 	if o.Pool != "" || len(o.Hosts) > 0 {
 		s.strand().StandIn(found.ClockLead)
 		s.awaitRelay(ctx)

@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/device/placement"
+	"github.com/strandline/strandline/internal/strands/poolclient"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/pool"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -213,7 +214,7 @@ func (s *Strand) SetPool(ctx context.Context, address string) error {
 	return s.handOver(ctx, found)
 }
 
-func (s *Strand) handOver(ctx context.Context, to placement.Pool) error {
+func (s *Strand) handOver(ctx context.Context, to poolclient.Pool) error {
 	r, err := s.roster(ctx, nil)
 	if err != nil {
 		return err

@@ -67,6 +67,5 @@ Reasoned, and not tried:
 
 ## Left open
 
-- A browser has a device for each strand, and no way to read a pool. So it makes keys for one strand, and returns to one strand by its address, with either kind of key.
 - A device that loses its data folder forgets `P`, so the strands that it joins afterwards aren't covered.
 - An earlier release that joins with a personal key does replace the lost device, but reports that the key is unused.

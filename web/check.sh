@@ -14,6 +14,12 @@ npx tsc -p ../examples/tallyfield/web
 (cd .. && web/node_modules/.bin/eslint --config web/eslint.config.js web/src web/test examples/tallyfield/web)
 go build -o "$outside/bin/" ../cmd/strandline ../examples/tallyfield
 
+# The packed file is all that a project needs.
+mkdir -p "$outside/empty/bin"
+ln -sf "$(command -v node)" "$(command -v npm)" "$outside/empty/bin"
+(cd "$outside/empty" && echo '{}' > package.json && PATH=$PWD/bin npm install --offline --no-audit --no-fund ../strandline-*.tgz &&
+	node --input-type=module -e "import { open } from 'strandline'" && test -s node_modules/strandline/dist/strandline.wasm)
+
 # Earlier releases' packages, whose pages upgrade.test.ts visits first.
 export WEB_RELEASES="b063cec2 a54737ec"
 for release in $WEB_RELEASES; do

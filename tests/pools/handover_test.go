@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/device/placement"
+	"github.com/strandline/strandline/internal/strands/poolclient"
 	"github.com/strandline/strandline/internal/trust/invite"
 )
 
@@ -21,7 +22,7 @@ func TestUnansweredOffersFailAHandOverOnlyIfTheStrandStillLacksHosts(t *testing.
 		w.strands = append(w.strands, s.Name())
 		handOver := func(meanwhile func()) error {
 			return placement.HandOver(ctx, must(n.Strand("s0")), 0, must(n.FindPool(ctx, w.address)), must(ids.ParseDevice(admin.id)),
-				func(context.Context, placement.Pool, ids.Device, invite.Link, int64) error {
+				func(context.Context, poolclient.Pool, ids.Device, invite.Link, int64) error {
 					meanwhile()
 					return failure.New(failure.NoQuorum, "silence")
 				})

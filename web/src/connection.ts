@@ -26,7 +26,7 @@ interface Call extends Omit<CallOptions<Operation>, 'onEvent'> {
 
 /** One tab's way to the device, wherever that runs. Calls outlast the tab that was serving them. */
 export class Connection {
-  readonly #tab = crypto.randomUUID()
+  readonly #tab = newTabID()
   readonly #own = new BroadcastChannel(tabName(this.#tab))
   readonly #shared: BroadcastChannel
   readonly #hosting: Hosting
@@ -158,7 +158,15 @@ export class Connection {
   }
 }
 
-const changes = new Set<Operation>(['run', 'queue', 'join', 'remove', 'revoke', 'cancel', 'migrate', 'invite', 'setPushAddress'])
+/** It is the first that a connection asks of the browser. */
+function newTabID() {
+  if (!globalThis.isSecureContext || !('locks' in navigator)) {
+    throw new StrandlineError({ code: 'unsupported', message: 'Strandline needs a page that has https or is on localhost, in a browser with Web Locks' })
+  }
+  return crypto.randomUUID()
+}
+
+const changes = new Set<Operation>(['run', 'queue', 'join', 'remove', 'revoke', 'cancel', 'migrate', 'invite', 'setPushAddress', 'create', 'return', 'leave', 'grant'])
 const cancelled: Failure = { code: 'cancelled', message: 'the call was cancelled before it began' }
 
 /** Copies arguments, so that a repeat sends what the first attempt did. */

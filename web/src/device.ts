@@ -4,7 +4,7 @@ import { Files } from './files.js'
 import { resultOf, type EventOf, type Operations, type RawResult } from './protocol.js'
 import { subscribeAnew } from './push.js'
 import { transact, type Transaction, type TransactionOptions } from './transaction.js'
-import type { Invitation, InviteOptions, LinkDescription, Membership, RecoveryKey, Removal, Result, Statement, Value, Write } from './types.js'
+import type { CreateOptions, Invitation, InviteOptions, LinkDescription, Membership, Migration, RecoveryKey, Removal, Result, Statement, Value, Write } from './types.js'
 
 export interface OpenOptions {
   /** A device belongs to one strand, so a site that uses several gives each a name. */
@@ -36,15 +36,15 @@ type AnyRow = Record<string, Value>
 
 /** This browser's device. All the tabs of a site share it. */
 export class Device {
+  /** What `open` was given. */
+  readonly name: string
   readonly #connection: Connection
   readonly #acceptEviction: boolean
   readonly #files: Files
   #queueing: Promise<unknown> = Promise.resolve()
 
   constructor({ name = 'default', acceptEviction = false }: OpenOptions = {}) {
-    if (!globalThis.isSecureContext || !('locks' in navigator)) {
-      throw new StrandlineError({ code: 'unsupported', message: 'Strandline needs a page that has https or is on localhost, in a browser with Web Locks' })
-    }
+    this.name = name
     this.#connection = new Connection(name)
     this.#acceptEviction = acceptEviction
     this.#files = new Files(name)
@@ -73,6 +73,14 @@ export class Device {
    */
   join(link: string, { as, recoveryKey, signal }: { as?: string, recoveryKey?: string } & Cancellable = {}): Promise<Membership> {
     return this.#connection.call('join', { link, as, recoveryKey }, { signal })
+  }
+
+  /**
+   * Has a pool found a strand, with this device as its admin, and commits the migrations. A device belongs to one strand, so
+   * open one of a new name for each. It is safe to repeat with the same name, and after `unknown_outcome` that finishes it.
+   */
+  create(name: string, { pool, as, migrations = [], defaultCan, migrationKey, signal }: CreateOptions & Cancellable): Promise<Membership> {
+    return this.#connection.call('create', { name, pool, as, defaultCan, migrationKey, files: plain(migrations) }, { signal })
   }
 
   /** Looks for this device's strand where a link or address says that it is, and follows any recovery that it comes from. */
@@ -106,8 +114,8 @@ export class Device {
   expect() { this.#hint('expect') }
 
   /** Commits those of an application's numbered migrations that the strand lacks. It is safe to repeat after any error. */
-  migrate(files: readonly { name: string, sql: string }[], options: Cancellable = {}): Promise<{ version: number, applied: string[] }> {
-    return this.#connection.call('migrate', { files: files.map(({ name, sql }) => ({ name, sql })) }, options)
+  migrate(files: readonly Migration[], options: Cancellable = {}): Promise<{ version: number, applied: string[] }> {
+    return this.#connection.call('migrate', { files: plain(files) }, options)
   }
 
   /** Commits what a function does, unless it throws. It runs again after a conflict, so it must have no other effect. */
@@ -188,6 +196,18 @@ export class Device {
     return typeof left === 'number' ? { recoveryKeys: [] } : left // an earlier release's worker gives a position, and leaves none
   }
 
+  /** Removes this device's member, with all its devices. The last admin can't. */
+  async leave() {
+    await this.#connection.call('leave', {})
+    await this.#files.clear()
+  }
+
+  /** Has an admin replace a member's capabilities with these, separated by commas. */
+  async grant(who: string, can: string) { await this.#connection.call('grant', { who, can }) }
+
+  /** Names a device, or else this one. Only an admin may name another member's. */
+  async nameDevice(name: string, who?: string) { await this.#connection.call('nameDevice', { who, name }) }
+
   /** Changes a member's name. Only an admin may rename another member, or a confined one. */
   async rename(who: string, name: string) { await this.#connection.call('rename', { who, name }) }
 
@@ -248,6 +268,8 @@ export class Device {
     return end
   }
 }
+
+const plain = (files: readonly Migration[]) => files.map(({ name, sql }) => ({ name, sql }))
 
 function only<Row>([result]: RawResult[]): Result<Row> {
   if (!result) throw new StrandlineError({ code: 'sql', message: 'the statement is empty' })

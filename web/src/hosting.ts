@@ -1,11 +1,42 @@
-import { sharedName, type Problem, type Report, type Start } from './protocol.js'
+import { sharedName, type Order, type Problem, type Report } from './protocol.js'
 import type { Failure } from './types.js'
 
-/** One tab's claim to run the worker. The tab that holds the device's lock does, and the others wait in line. */
+/** This tab's worker, while it runs any device, and what is told when each of its runs ends. */
+let current: { worker: Worker, runs: Map<string, (problem?: Problem) => void> } | undefined
+
+function startWorker() {
+  const worker = new Worker(new URL('./worker.js', import.meta.url), { type: 'module' })
+  const started: NonNullable<typeof current> = { worker, runs: new Map() }
+  function fail(problem: Problem) {
+    if (current === started) current = undefined
+    for (const ended of [...started.runs.values()]) ended(problem)
+  }
+  worker.onerror = event => fail({ message: event.message || 'its worker could not be loaded' })
+  worker.onmessage = ({ data }: MessageEvent<Report>) => {
+    if (data.run) started.runs.get(data.run)?.(data.kind === 'failed' ? data : undefined)
+    else if (data.kind === 'failed') fail(data)
+  }
+  return started
+}
+
+/** Runs a device in this tab's worker, and gives the function that stops it. */
+function runDevice(name: string, run: string, ended: (problem?: Problem) => void) {
+  const used = current ??= startWorker(), { worker, runs } = used
+  runs.set(run, ended)
+  worker.postMessage({ run, name } satisfies Order)
+  return () => {
+    runs.delete(run)
+    if (runs.size > 0) return worker.postMessage({ run } satisfies Order)
+    if (current === used) current = undefined
+    worker.terminate()
+  }
+}
+
+/** One tab's claim to run a device. The tab that holds the device's lock does, and the others wait in line. */
 export class Hosting {
   /** It is set while this tab holds the lock. */
   held?: { run: string, serving: boolean }
-  /** Aborting it leaves the line, or ends the worker and gives up the lock. */
+  /** Aborting it leaves the line, or stops the device and gives up the lock. */
   #claim?: AbortController
 
   constructor(private readonly name: string, private readonly failed: (failure: Failure) => void) {}
@@ -58,15 +89,11 @@ export class Hosting {
 
   async #host(signal: AbortSignal) {
     if (signal.aborted) return
-    const worker = new Worker(new URL('./worker.js', import.meta.url), { type: 'module' })
     const run = crypto.randomUUID()
     this.held = { run, serving: false }
-    worker.onerror = event => void this.#end({ message: event.message || 'its worker could not be loaded' })
-    worker.onmessage = ({ data }: MessageEvent<Report>) => void this.#end(data.kind === 'failed' ? data : undefined)
-    worker.postMessage({ name: this.name, run } satisfies Start)
+    const stop = runDevice(this.name, run, problem => void this.#end(problem))
     await new Promise<void>(resolve => signal.addEventListener('abort', () => {
-      worker.onerror = worker.onmessage = null
-      worker.terminate()
+      stop()
       resolve()
     }))
   }

@@ -1,5 +1,6 @@
 import { Device, type OpenOptions } from './device.js'
 
+export { devices, draftRecoveryKeyForAll, joinAll, recoveryKeyForAll, type StoredDevice } from './all.js'
 export type { Cancellable, Device, LiveOptions, OpenOptions, WatchOptions, WriteOptions } from './device.js'
 export { StrandlineError } from './error.js'
 export { sql } from './template.js'

@@ -1,6 +1,6 @@
 // What tabs and the worker say to one another. Tabs of different releases may meet, so these only ever gain fields.
 
-import type { Failure, Invitation, InviteOptions, LinkDescription, Membership, RecoveryKey, Removal, Result, Statement, Value, Write } from './types.js'
+import type { Failure, Invitation, InviteOptions, LinkDescription, Membership, Migration, RecoveryKey, Removal, Result, Statement, Value, Write } from './types.js'
 
 export type RawResult = Omit<Result, 'rows' | 'values'> & { rows: Value[][] }
 
@@ -12,11 +12,22 @@ export function resultOf<Row>({ rows: values, ...rest }: RawResult): Result<Row>
 export interface Progress { begun?: true, result?: RawResult, failure?: Failure }
 export type Step = { statement: Statement } | { commit: boolean }
 
+export interface Found { strand: string, strandId: string, disputed: boolean, record: Uint8Array }
+
 /** What package wasm serves. Before its result, an operation may send events, and waits for a response to each. */
 export interface Operations {
   inspect: { args: { link: string }, result: LinkDescription }
   membership: { args: object, result: Membership | undefined }
   join: { args: { link: string, as?: string, recoveryKey?: string }, result: Membership }
+  create: { args: { name: string, pool: string, as?: string, defaultCan?: string, migrationKey?: string, files: Migration[] }, result: Membership }
+  draftKeyForAll: { args: object, result: string }
+  keepKeyForAll: { args: { key: string }, result: string }
+  offerKey: { args: object, result: null }
+  findStrands: { args: { pool: string, key: string }, result: { strands: Found[], doubt?: Failure } }
+  return: { args: Found & { key: string }, result: Membership }
+  leave: { args: object, result: null }
+  grant: { args: { who: string, can: string }, result: number }
+  nameDevice: { args: { who?: string, name: string }, result: number }
   follow: { args: { link: string }, result: null }
   erase: { args: object, result: null }
   invite: { args: InviteOptions, result: Invitation }
@@ -39,7 +50,7 @@ export interface Operations {
   verdict: { args: { id: string }, result: Write }
   cancel: { args: { id: string }, result: null }
   dismiss: { args: { id: string }, result: null }
-  migrate: { args: { files: { name: string, sql: string }[] }, result: { version: number, applied: string[] } }
+  migrate: { args: { files: Migration[] }, result: { version: number, applied: string[] } }
   expect: { args: object, result: null }
   networkChanged: { args: object, result: null }
 }
@@ -50,7 +61,7 @@ export type EventOf<Op extends Operation> = Operations[Op] extends { event: infe
 /** If a call is sent `again`, to another worker, it has a new id and the same key. */
 export interface Request { id: string, key: string, op: Operation, args: object, again: boolean }
 
-/** On the channel that all share. A run is one worker's life, and each message for a worker names its run. */
+/** On the channel that all share. A run is one life of a device in a worker, and each message for a worker names its run. */
 export type Shared =
   | { kind: 'request', run: string, tab: string, request: Request }
   | { kind: 'response', run: string, id: string, response: unknown }
@@ -66,11 +77,11 @@ export type Addressed =
   | { kind: 'event', run: string, id: string, event: unknown }
   | { kind: 'result', run: string, id: string, value: unknown, failure?: Failure }
 
-/** From the hosting tab to its worker, once. */
-export interface Start { name: string, run: string }
+/** From the hosting tab to its worker, to start a run of the device with that name. With no name, it stops the run. */
+export interface Order { run: string, name?: string }
 
-/** From the worker to the hosting tab. `lost` says that it can no longer write, and must be replaced. */
-export type Report = { kind: 'lost' } | { kind: 'failed' } & Problem
+/** From the worker to the hosting tab. `lost` says that a run can no longer write, and must be replaced. A failure with no run is the worker's. */
+export type Report = { kind: 'lost', run: string } | { kind: 'failed', run?: string } & Problem
 export interface Problem { message: string, code?: Failure['code'] }
 
 /** Names a device's database, its lock and its shared channel. */

@@ -33,15 +33,17 @@ export interface Storage {
 
 /**
  * Takes the records over, and calls progress as each is read.
- * It calls lost, and settles nothing more, once they have been cleared or taken over again.
+ * It calls lost, and settles nothing more, once they have been cleared or taken over again. It begins nothing once stopped.
  */
-export async function openStorage(name: string, progress: () => void, lost: () => void): Promise<Storage> {
+export async function openStorage(name: string, progress: () => void, lost: () => void, stop: AbortSignal): Promise<Storage> {
   const opening = indexedDB.open(name, 1)
   opening.onupgradeneeded = () => {
     opening.result.createObjectStore('records')
     opening.result.createObjectStore('fences')
   }
   const db = await succeeded(opening)
+  if (stop.aborted) db.close()
+  stop.addEventListener('abort', () => db.close())
   db.onclose = db.onversionchange = () => {
     db.close()
     lost()
@@ -159,7 +161,7 @@ function unlessLost<T>(request: IDBRequest<T>): Promise<T | undefined> {
   })
 }
 
-function succeeded<T>(request: IDBRequest<T>): Promise<T> {
+export function succeeded<T>(request: IDBRequest<T>): Promise<T> {
   return new Promise((resolve, reject) => {
     request.onsuccess = () => resolve(request.result)
     request.onerror = () => reject(request.error ?? new Error('failed'))

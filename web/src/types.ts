@@ -81,6 +81,48 @@ export interface Membership {
   removed: boolean
   /** Its member reads only through `select:` capabilities, as far as the device has heard. */
   confined: boolean
+  /** A recovery key could put another device in this one's place, as far as it has heard. */
+  hasKey: boolean
+}
+
+/** One of an application's numbered migrations, named as in `001_start.sql`. */
+export interface Migration { name: string, sql: string }
+
+export interface CreateOptions {
+  /** The address that `strandline pool status` prints. */
+  pool: string
+  /** The founding member's name. The default is "founder". */
+  as?: string
+  migrations?: readonly Migration[]
+  /** What the role `member` may do, which an invitation gives by default. The default is `write`. */
+  defaultCan?: string
+  /** The public key whose signed migrations any member may commit. */
+  migrationKey?: string
+}
+
+/** What a call on all strands has done in one. */
+export interface StrandOutcome {
+  /** The name under which to `open` its device. */
+  name: string
+  /** These are absent only if that device can't start. */
+  strand?: string
+  strandId?: string
+  done: boolean
+  /** Why it is not done. */
+  reason?: Failure
+}
+
+export interface KeyForAll {
+  /** The secret to write down. Whoever has it can take this browser's place. */
+  key: string
+  /** Where one is not done, any earlier key still works in place of this, and its device keeps trying while it is open. */
+  strands: StrandOutcome[]
+}
+
+export interface Return {
+  strands: StrandOutcome[]
+  /** It is set if some strand is still to do, or there may be others. Call `joinAll` again. */
+  unfinished?: Failure
 }
 
 /** What a link says of itself. Whoever made it chose these words, and the strand's own record decides. */

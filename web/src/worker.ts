@@ -1,12 +1,13 @@
-// The device. One tab starts this worker, and it serves them all.
+// The devices that one tab runs, for all the tabs. They share a program, which is most of what a device costs.
 
 /*! Includes wasm_exec.js. Copyright The Go Authors, under the BSD licence at https://go.dev/LICENSE */
 import 'wasm_exec'
-import { sharedName, tabName, type Addressed, type Report, type Request, type Shared, type Start } from './protocol.js'
+import { sharedName, tabName, type Addressed, type Order, type Report, type Request, type Shared } from './protocol.js'
+import { site } from './site.js'
 import { openStorage, type Change, type Entry } from './storage.js'
 import type { Failure } from './types.js'
 
-/** What package wasm calls. */
+/** What package wasm calls, for one device. */
 interface Host {
   started(begin: (request: Request) => void, cancel: (id: string) => void): void
   tell(id: string, event: unknown): Promise<unknown>
@@ -15,7 +16,12 @@ interface Host {
   commit(changes: Change[], onlyAdds: boolean): Promise<void>
   revert(changes: Change[]): Promise<void>
   socket(url: string): Promise<WebSocket>
+  site: typeof site
+  /** Resolves once the device can neither write, send nor answer. */
+  stopped: Promise<unknown>
 }
+
+declare const strandlineStart: (host: Host) => void
 
 /** A hidden tab's timers, and so its pings, may come only once a minute. */
 const maxSilentMinutes = 3
@@ -39,22 +45,52 @@ const codes: Record<string, Failure['code']> = { QuotaExceededError: 'disk_full'
 
 const report = (message: Report) => postMessage(message)
 
-onmessage = ({ data }: MessageEvent<Start>) => {
-  serve(data).catch((error: unknown) => report({ kind: 'failed', message: String(error), code: codes[(error as Error).name] }))
+const runs = new Map<string, AbortController>()
+
+function fail(run: string, error: unknown) {
+  report({ kind: 'failed', run, message: String(error), code: codes[(error as Error).name] })
 }
 
-async function serve({ name, run }: Start) {
-  const go = new Go()
-  const [{ instance }, storage] = await Promise.all([
-    WebAssembly.instantiateStreaming(fetch(new URL('./strandline.wasm', import.meta.url)), go.importObject),
-    unlessHung(progress => openStorage(sharedName(name), progress, () => report({ kind: 'lost' }))),
+const go = new Go()
+const program = WebAssembly.instantiateStreaming(fetch(new URL('./strandline.wasm', import.meta.url)), go.importObject).then(({ instance }) => {
+  void go.run(instance).then(() => new Error('the device has stopped, and the console says why'), (error: unknown) => error).then(crash)
+})
+program.catch(crash)
+
+function crash(error: unknown) { report({ kind: 'failed', message: String(error) }) }
+
+onmessage = ({ data: { run, name } }: MessageEvent<Order>) => {
+  if (name === undefined) {
+    runs.get(run)?.abort()
+    runs.delete(run)
+    return
+  }
+  const stopping = new AbortController()
+  runs.set(run, stopping)
+  serve(name, run, stopping.signal).catch((error: unknown) => fail(run, error))
+}
+
+async function serve(name: string, run: string, stop: AbortSignal) {
+  const stopped = new Promise(resolve => stop.addEventListener('abort', resolve))
+  const [storage] = await Promise.all([
+    unlessHung(progress => openStorage(sharedName(name), progress, () => report({ kind: 'lost', run }), stop)),
+    program,
   ])
+  if (stop.aborted) return
+  /** Ends a write that would never settle, so that the program can free the device. */
+  const unlessStopped = (write: () => Promise<void>) => new Promise<void>((resolve, reject) => {
+    const refuse = () => reject(new Error('the device has been stopped'))
+    if (stop.aborted) return refuse()
+    stop.addEventListener('abort', refuse)
+    void write().then(resolve, reject).finally(() => stop.removeEventListener('abort', refuse))
+  })
   const calls = new Map<string, Call>()
   const tabs = new Map<string, Tab>()
   const send = (call: Call | undefined, message: Addressed) => call?.tab.channel.postMessage(message)
 
   const host: Host = {
     started(begin, cancel) {
+      if (stop.aborted) return
       /** Ends a tab's calls. If it was only asleep, it sends them again. */
       function forget(id: string) {
         const tab = tabs.get(id)
@@ -65,9 +101,14 @@ async function serve({ name, run }: Start) {
         tab?.channel.close()
         for (const [id] of ended) cancel(id)
       }
-      setInterval(() => tabs.forEach((tab, id) => ++tab.silentMinutes > maxSilentMinutes && forget(id)), 60_000)
+      const timer = setInterval(() => tabs.forEach((tab, id) => ++tab.silentMinutes > maxSilentMinutes && forget(id)), 60_000)
 
       const shared = new BroadcastChannel(sharedName(name))
+      stop.addEventListener('abort', () => {
+        clearInterval(timer)
+        calls.clear()
+        for (const { channel } of [...tabs.values(), { channel: shared }]) channel.close()
+      })
       shared.onmessage = ({ data }: MessageEvent<Shared>) => {
         if ('run' in data && data.run !== run) return
         if (data.kind === 'request' || data.kind === 'ping') {
@@ -93,11 +134,17 @@ async function serve({ name, run }: Start) {
       calls.delete(id)
     },
     takeRecords: () => storage.entries.splice(0),
-    commit: (changes, onlyAdds) => storage.commit(changes, onlyAdds),
-    revert: changes => storage.revert(changes),
-    socket: url => new Promise(resolve => resolve(Object.assign(new WebSocket(url), { binaryType: 'arraybuffer' }))),
+    commit: (changes, onlyAdds) => unlessStopped(() => storage.commit(changes, onlyAdds)),
+    revert: changes => unlessStopped(() => storage.revert(changes)),
+    socket: url => new Promise(resolve => {
+      stop.throwIfAborted()
+      const socket = Object.assign(new WebSocket(url), { binaryType: 'arraybuffer' }), close = () => socket.close()
+      stop.addEventListener('abort', close)
+      socket.addEventListener('close', () => stop.removeEventListener('abort', close))
+      resolve(socket)
+    }),
+    site, stopped,
   }
-  Object.assign(globalThis, { strandlineHost: host })
-  await go.run(instance)
-  throw new Error('the device has stopped, and the console says why')
+  Object.assign(globalThis, { strandlineHost: host }) // the latest, for a debugger or a test
+  strandlineStart(host)
 }

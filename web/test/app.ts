@@ -3,7 +3,7 @@
 import { eq } from 'drizzle-orm'
 import { integer, sqliteTable, text } from 'drizzle-orm/sqlite-core'
 import { Kysely, Migrator, type Generated } from 'kysely'
-import { open, sql, StrandlineError, type Device } from 'strandline'
+import { devices, draftRecoveryKeyForAll, joinAll, open, recoveryKeyForAll, sql, StrandlineError, type Device } from 'strandline'
 import * as forDrizzle from 'strandline/drizzle'
 import * as forKysely from 'strandline/kysely'
 
@@ -11,7 +11,11 @@ const accounts = sqliteTable('accounts', { id: integer().primaryKey(), name: tex
 interface Tables { accounts: { id: Generated<number>, name: string, balance: number } }
 
 const own = open({ acceptEviction: !location.search.includes('strict') })
+const others = new Map([['default', own]])
 const imported = {
+  devices, draftRecoveryKeyForAll, joinAll, recoveryKeyForAll,
+  /** Gives the page's device of a name. */
+  named: (name: string) => others.get(name) ?? others.set(name, open({ name, acceptEviction: true })).get(name)!,
   sql, eq, accounts, forDrizzle, forKysely, Migrator,
   drizzle: forDrizzle.drizzle(own, { schema: { accounts } }),
   kysely: new Kysely<Tables>({ dialect: forKysely.dialect(own) }),

@@ -38,13 +38,23 @@ export async function serve(ready: RegExp, program: string, args: string[], cwd?
   return output
 }
 
+async function servePage() {
+  const site = await preview({ logLevel: 'warn', preview: { host: '127.0.0.1', port: 0 } })
+  after(() => site.close())
+  return site.resolvedUrls!.local[0]
+}
+
+/** Starts a pool, and a server for the page of app.ts. */
+export async function startPool() {
+  const output = await serve(/}\n$/, 'strandline', ['dev', '--json', '--dir', newFolder(), '--devices', '0', '--storage', '1', '--pool', '3', '--relayed'])
+  return { pool: (JSON.parse(output) as { pool: string }).pool, url: await servePage() }
+}
+
 /** Starts `strandline dev`, and a server for the page of app.ts. */
 export async function startNetwork(schema: string) {
   const dir = newFolder()
   await serve(/}\n$/, 'strandline', ['dev', '--json', '--dir', dir, '--devices', '0', '--relayed'])
-  const site = await preview({ logLevel: 'warn', preview: { host: '127.0.0.1', port: 0 } })
-  after(() => site.close())
-  const url = site.resolvedUrls!.local[0]
+  const url = await servePage()
 
   /** Runs a command as the admin. */
   async function cli<T>(command: string, ...args: string[]) {

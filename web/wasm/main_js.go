@@ -1,4 +1,4 @@
-// Command wasm is a light device in a browser's worker. It translates between JavaScript and package light, and
+// Command wasm runs light devices in a browser's worker. It translates between JavaScript and package light, and
 // decides nothing about strands. ../src/worker.ts is its other half.
 package main
 
@@ -10,12 +10,11 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 )
 
-// host is the Host of worker.ts.
-var host = js.Global().Get("strandlineHost")
-
 // call is one request from a tab.
 type call struct {
-	ctx  context.Context
+	ctx context.Context
+	// host is the Host of worker.ts, for the device that is called.
+	host js.Value
 	args js.Value
 	// These are as in a Request of protocol.ts.
 	id, automaticKey string
@@ -23,16 +22,28 @@ type call struct {
 }
 
 // tell sends the tab an event, and waits for its response.
-func (c call) tell(event any) (js.Value, error) { return await(c.ctx, host.Call("tell", c.id, event)) }
+func (c call) tell(event any) (js.Value, error) {
+	return await(c.ctx, c.host.Call("tell", c.id, event))
+}
 
 func main() {
-	s := newService()
+	js.Global().Set("strandlineStart", js.FuncOf(func(_ js.Value, args []js.Value) any {
+		go serveDevice(args[0])
+		return nil
+	}))
+	select {}
+}
+
+// serveDevice runs one device until the worker has stopped it, and then frees what it holds.
+func serveDevice(host js.Value) {
+	life, end := context.WithCancel(context.Background())
+	s := newService(life, host)
 	var cancels sync.Map
 	// A function that JavaScript calls must not block.
 	begin := js.FuncOf(func(_ js.Value, args []js.Value) any {
 		request := args[0]
-		ctx, cancel := context.WithCancel(context.Background())
-		c := call{ctx, request.Get("args"), request.Get("id").String(), request.Get("key").String(), request.Get("again").Truthy()}
+		ctx, cancel := context.WithCancel(life)
+		c := call{ctx, host, request.Get("args"), request.Get("id").String(), request.Get("key").String(), request.Get("again").Truthy()}
 		cancels.Store(c.id, cancel)
 		go func() {
 			defer cancel()
@@ -51,7 +62,11 @@ func main() {
 		return nil
 	})
 	host.Call("started", begin, cancel)
-	select {}
+	_, _ = await(life, host.Get("stopped")) // which is never broken
+	end()
+	begin.Release()
+	cancel.Release()
+	s.close()
 }
 
 // guarded turns the panic of a reader of arguments into an error.

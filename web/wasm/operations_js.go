@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/device/light"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/migration"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
@@ -60,6 +61,17 @@ var deviceOperations = map[string]func(*light.Device, call) (any, error){
 	"rename": func(d *light.Device, c call) (any, error) {
 		return d.Change(c.ctx, c.key(), roster.Rename(textIn(c.args, "who"), textIn(c.args, "name")))
 	},
+	"leave": func(d *light.Device, c call) (any, error) { return nil, d.Leave(c.ctx, c.key()) },
+	"grant": func(d *light.Device, c call) (any, error) {
+		can, err := caps.ParseInput(textIn(c.args, "can"))
+		if err != nil {
+			return nil, err
+		}
+		return d.Change(c.ctx, c.key(), roster.Grant(textIn(c.args, "who"), can))
+	},
+	"nameDevice": func(d *light.Device, c call) (any, error) {
+		return d.Change(c.ctx, c.key(), roster.NameDevice(textIn(c.args, "who"), textIn(c.args, "name")))
+	},
 	"eraseNames": func(d *light.Device, c call) (any, error) {
 		return d.Change(c.ctx, c.key(), roster.EraseNames(textIn(c.args, "who")))
 	},
@@ -105,7 +117,8 @@ func mayWrite(statements []programs.Statement) bool {
 // A key gives both one verdict. Without one, only what is wrong with the request itself does.
 var finalCodes = map[string][]failure.Code{
 	"run": verdicts, "queue": verdicts, "remove": verdicts, "revoke": verdicts, "invite": verdicts, "setPushAddress": verdicts,
-	"rename": verdicts, "eraseNames": verdicts,
+	"rename": verdicts, "eraseNames": verdicts, "leave": verdicts, "grant": verdicts, "nameDevice": verdicts,
+	"create": {failure.Invalid}, "return": join.Verdicts,
 	"migrate": {failure.Invalid}, "recoveryKey": {failure.InviteInvalid}, "cancel": nil, "join": join.Verdicts,
 }
 
@@ -152,9 +165,12 @@ func run(d *light.Device, c call) (any, error) {
 	return resultsTo(reply), err
 }
 
+func filesIn(args js.Value) []migration.File {
+	return listIn(args, "files", func(v js.Value) migration.File { return migration.File{Name: textIn(v, "name"), SQL: textIn(v, "sql")} })
+}
+
 func migrate(d *light.Device, c call) (any, error) {
-	files := listIn(c.args, "files", func(v js.Value) migration.File { return migration.File{Name: textIn(v, "name"), SQL: textIn(v, "sql")} })
-	version, applied, err := d.Migrate(c.ctx, files)
+	version, applied, err := d.Migrate(c.ctx, filesIn(c.args))
 	return object{"version": version, "applied": listTo(applied, strings.Clone)}, err
 }
 

@@ -17,6 +17,7 @@ import (
 // So there is never anything left to sync.
 type records struct {
 	kv.Memory
+	host js.Value
 	// committing keeps the mirror's order the same as the database's.
 	committing sync.Mutex
 	// doubtful holds the keys that a failed batch may have changed in the database. The next batch sets them from the mirror.
@@ -25,8 +26,8 @@ type records struct {
 	unstored map[string][]byte
 }
 
-func loadRecords() *records {
-	r, entries := &records{doubtful: map[string]bool{}, unstored: map[string][]byte{}}, host.Call("takeRecords")
+func loadRecords(host js.Value) *records {
+	r, entries := &records{host: host, doubtful: map[string]bool{}, unstored: map[string][]byte{}}, host.Call("takeRecords")
 	mirror := r.Memory.NewBatch()
 	for i := range entries.Length() {
 		key := bytesOf(entries.Index(i).Index(0))
@@ -101,10 +102,16 @@ func (b *batch) Commit(bool) error {
 	if r.write("revert", r.reversal(func(string) bool { return false })) != nil {
 		return kv.ErrUnfinished
 	}
+	return storageFailure(err)
+}
+
+func storageFailure(err error) error {
 	if thrown, ok := errors.AsType[js.Error](err); ok && thrown.Get("name").String() == "QuotaExceededError" {
 		return failure.New(failure.DiskFull, "the browser has no more room for this site's data")
+	} else if ok {
+		return fmt.Errorf("use the browser's storage: %w", err)
 	}
-	return fmt.Errorf("write to the browser's storage: %w", err)
+	return err
 }
 
 // CommitUnstored implements [kv.Derivable].
@@ -129,7 +136,7 @@ func (r *records) stored(key string) []byte {
 
 // write must be given changes that settle every doubtful key.
 func (r *records) write(method string, args ...any) error {
-	_, err := await(context.Background(), host.Call(method, args...))
+	_, err := await(context.Background(), r.host.Call(method, args...))
 	if err == nil {
 		clear(r.doubtful)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/device/light"
+	"github.com/strandline/strandline/internal/network/datagram"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/mesh"
 	"github.com/strandline/strandline/internal/network/relayaddr"
@@ -25,7 +26,11 @@ import (
 
 // service holds the device, which is nil until it has joined.
 type service struct {
+	life   context.Context
+	host   js.Value
 	config light.Config
+	// readingKey keeps an earlier key for all strands from overtaking a later one.
+	readingKey task.LongLock
 	// lock guards the rest, and is held for the whole of a join.
 	lock   task.LongLock
 	device *light.Device
@@ -33,12 +38,15 @@ type service struct {
 	broken error
 }
 
-func newService() *service {
+func newService(life context.Context, host js.Value) *service {
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	web := func(ctx context.Context, url string) (*datagram.Stream, error) { return dial(ctx, host, url) }
 	connect := func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
-		return mesh.New(key, h, mesh.Options{Web: dial, Logger: log})
+		return mesh.New(key, h, mesh.Options{Web: web, Logger: log})
 	}
-	s := &service{config: light.Config{Records: loadRecords(), Connect: connect, Logger: log}, lock: task.NewLongLock()}
+	s := &service{
+		life: life, host: host, config: light.Config{Records: loadRecords(host), Connect: connect, Logger: log}, lock: task.NewLongLock(), readingKey: task.NewLongLock(),
+	}
 	s.lock.Lock()
 	go func() {
 		defer s.lock.Unlock()
@@ -51,7 +59,10 @@ func newService() *service {
 func (s *service) open() {
 	var err error
 	s.broken = nil
-	if s.device, err = light.Open(context.Background(), s.config); err == nil || errors.Is(err, failure.NotFound) {
+	if s.device, err = light.Open(s.life, s.config); err == nil {
+		go s.readKeyForAll(s.life, s.device) //nolint:errcheck // the next start tries again
+		return
+	} else if errors.Is(err, failure.NotFound) || s.life.Err() != nil {
 		return
 	}
 	s.config.Logger.Warn("the device can't start", "error", err)
@@ -60,13 +71,21 @@ func (s *service) open() {
 	}
 }
 
+func (s *service) close() {
+	s.lock.Lock()
+	defer s.lock.Unlock()
+	if s.device != nil {
+		_ = s.device.Close() // the worker has cut it off from its records and sockets
+	}
+	s.device = nil
+}
+
 var errNotJoined = failure.New(failure.NotFound, "this browser has joined no strand: it needs a link")
 
 // serve does one of the Operations of protocol.ts.
 func (s *service) serve(op string, c call) (any, error) {
-	if op == "inspect" {
-		l, err := invite.Parse(textIn(c.args, "link"))
-		return linkTo(l), err
+	if forSite := siteOperations[op]; forSite != nil {
+		return forSite(s, c)
 	}
 	if err := s.lock.LockUnless(c.ctx); err != nil {
 		return nil, c.doubtIfRepeated(op, err)
@@ -88,9 +107,11 @@ func (s *service) serve(op string, c call) (any, error) {
 		return nil, broken
 	case op == "membership":
 		return s.membership(), nil
-	case op == "join":
-		err := s.join(c)
+	case admissions[op] != nil:
+		err := admissions[op](s, c)
 		return s.membership(), c.doubtIfRepeated(op, err)
+	case op == "offerKey" && d != nil:
+		return nil, s.offerKey(c.ctx, true)
 	case op == "erase":
 		return nil, s.erase()
 	}
@@ -104,7 +125,7 @@ func (s *service) membership() any {
 	id, name := s.device.Strand()
 	return object{
 		"strand": name, "strandId": id.String(), "member": s.device.Member(), "device": s.device.ID().String(),
-		"removed": s.device.Removed(), "confined": s.device.Confined(),
+		"removed": s.device.Removed(), "confined": s.device.Confined(), "hasKey": s.device.HasKey(),
 	}
 }
 
@@ -134,9 +155,18 @@ func (s *service) join(c call) error {
 		return failure.New(failure.InviteInvalid, "none of the link's relays takes browsers, so it has not been used: the strand needs one that runs with --web")
 	}
 	d, err := light.Join(c.ctx, s.config, text, textIn(c.args, "as"))
+	return s.admitted(c, d, err)
+}
+
+// admissions are the operations that give the service its device.
+var admissions = map[string]func(*service, call) error{"join": (*service).join, "create": (*service).create, "return": (*service).returnTo}
+
+// admitted takes the result of one. The device has joined whatever becomes of the rest, and does that again by itself.
+func (s *service) admitted(c call, d *light.Device, err error) error {
 	if err == nil {
 		s.device = d
-		_ = d.Sync(c.ctx) // to learn whether it is confined. It has joined all the same, and asks again by itself
+		_ = d.Sync(c.ctx) // to learn whether it is confined
+		_ = s.offerKey(c.ctx, false)
 	}
 	return err
 }

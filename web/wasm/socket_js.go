@@ -23,7 +23,7 @@ type socket struct {
 }
 
 // dial is a [datagram.WebDialer].
-func dial(ctx context.Context, url string) (*datagram.Stream, error) {
+func dial(ctx context.Context, host js.Value, url string) (*datagram.Stream, error) {
 	opening, err := await(context.Background(), host.Call("socket", url))
 	if err != nil { // as when a page with TLS asks for a socket without
 		return nil, err

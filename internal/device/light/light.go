@@ -38,6 +38,8 @@ type Config struct {
 	Logger *slog.Logger
 }
 
+func (c Config) logger() *slog.Logger { return cmp.Or(c.Logger, slog.New(slog.DiscardHandler)) }
+
 // Device has joined a strand, though it may since have been removed. It is safe for concurrent use.
 type Device struct {
 	records      *kv.Plain
@@ -67,7 +69,7 @@ func start(c Config, key ed25519.PrivateKey, id ids.Strand, m *wire.Membership) 
 	self := ids.DeviceOf(key)
 	shared := &member.Device{
 		Key: key, Self: self, Level: network.Level(self), Records: d.records, Network: network, Now: time.Now,
-		Logger: cmp.Or(c.Logger, slog.New(slog.DiscardHandler)), Counts: departures{d}, TellsUnsent: true,
+		Logger: c.logger(), Counts: departures{d}, TellsUnsent: true,
 	}
 	d.strand = member.Open(shared, id, m, member.Hooks{
 		Changed: d.steward.Kick, Receive: d.route, LookUp: d.contact.LookUp,
@@ -92,6 +94,7 @@ func (d *Device) assemble() (err error) {
 		return err
 	}
 	c.Remote = txn.NewRemoteClient(s, c.Submitter.Heard)
+	c.Offers, c.WaitApplied = task.NewLongLock(), func(ctx context.Context, _ uint64) error { return c.Remote.RenewOutline(ctx) }
 	c.Presence = discovery.New(discovery.Options{
 		Strand: s.ID, Self: s.Device.Self, Network: s.Device.Network, Now: s.Device.Now, Logger: s.Log,
 		Introduce: s.Courier.Introduce, Changed: func(link.Circle) {},

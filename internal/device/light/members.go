@@ -5,8 +5,10 @@ import (
 	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/transactions/txn"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -73,3 +75,32 @@ func (d *Device) CommitRecoveryKey(ctx context.Context, draft string) (invite.Li
 
 // Confined reports whether the device's member reads only through its select capabilities, as far as the device knows.
 func (d *Device) Confined() bool { return d.strand.Outline().IsConfined(d.ID()) }
+
+// Leave removes the device's own member.
+func (d *Device) Leave(ctx context.Context, key string) error {
+	_, err := d.Remove(ctx, key, roster.Self, true)
+	if err == nil || errors.Is(err, failure.Removed) { // as a repeat finds
+		d.strand.NoteRemoval()
+		d.outbox.Kick()
+		return nil
+	}
+	return err
+}
+
+// SetKeyForAll gives the device the public half of its user's recovery key for all strands, which it offers to its own
+// in the background. It doesn't save that.
+func (d *Device) SetKeyForAll(key ed25519.PublicKey) {
+	d.strand.Device.KeyForAll.Store(&key)
+	d.steward.Kick()
+}
+
+// OfferKey is [contact.Contact.OfferKey].
+func (d *Device) OfferKey(ctx context.Context, again bool) error {
+	return d.contact.OfferKey(ctx, again)
+}
+
+// HasKey reports whether a recovery key could put another device in this one's place, as far as it knows.
+func (d *Device) HasKey() bool {
+	r := d.strand.Outline()
+	return r != nil && len(r.Devices.Get(d.ID()).OpenKeys()) > 0
+}

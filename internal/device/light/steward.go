@@ -21,6 +21,7 @@ func (d *Device) adjust() {
 	d.announce()
 	d.outbox.NoteRestores()
 	d.contact.Arbiter.Review()
+	d.contact.OfferKeySoon()
 	if s.Joined() && !s.Removed() && s.Outline() == nil {
 		s.Chore(&d.outlining, d.contact.Remote.RenewOutline)
 	}

@@ -171,7 +171,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 			results.Settle()
 		}
 	}
-	if call.GetEnlist() == nil && call.GetFindStrands() == nil && s == nil {
+	if call.GetEnlist() == nil && call.GetFindStrands() == nil && call.GetFound() == nil && s == nil {
 		respond(nil, unserved)
 		return
 	}
@@ -186,6 +186,8 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 			respond(new(wire.Reply), n.host.beEnlisted(ctx, from, enlist))
 		} else if find := call.GetFindStrands(); find != nil {
 			respond(n.host.findStrands(ctx, from, find))
+		} else if found := call.GetFound(); found != nil {
+			respond(n.host.found(ctx, found))
 		} else if digests := call.GetSharedStrands(); digests != nil && slices.Contains(s.Voters(), from) {
 			respond(n.answerSharedStrands(from, digests))
 		} else {

@@ -36,19 +36,34 @@ type CreateOptions struct {
 
 // Create starts a strand with this device as its admin and only voter.
 func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*strand.Strand, error) {
-	if !validName(name) {
-		return nil, failure.New(failure.Invalid, "%q can't name a strand: use up to 64 letters, digits, '.', '_' and '-', starting with a letter or digit", name)
-	}
-	taken := failure.New(failure.Invalid, "this device is already in a strand called %q", name)
-	if n.isTaken(name) {
-		return nil, taken
+	if err := cmp.Or(checkName(name), n.checkNameFree(name)); err != nil {
+		return nil, err
 	}
 	if o.Pool != nil && len(n.config.Relays) == 0 {
 		return nil, failure.New(failure.Invalid, "a pool needs a relay at which apps and hosts can find it: start this node with --relay")
 	}
 	founding := roster.Founding{Pool: o.Pool, Name: name, MemberName: o.MemberName, DefaultCaps: o.DefaultCaps, MigrationKey: o.MigrationKey, Relays: n.config.Relays}
+	return n.create(ctx, founding, cmp.Or[pages.Source](o.From, pages.Empty{}), ids.Device{})
+}
+
+func checkName(name string) error {
+	if !validName(name) {
+		return failure.New(failure.Invalid, "%.80q can't name a strand: use up to 64 letters, digits, '.', '_' and '-', starting with a letter or digit", name)
+	}
+	return nil
+}
+
+func (n *Node) checkNameFree(name string) error {
+	if n.isTaken(name) {
+		return failure.New(failure.Invalid, "this device is already in a strand called %q", name)
+	}
+	return nil
+}
+
+// create founds a guest if it is given a creator, and otherwise a strand of the device's own.
+func (n *Node) create(ctx context.Context, f roster.Founding, from pages.Source, creator ids.Device) (*strand.Strand, error) {
 	var id ids.Strand
-	m, err := strand.Found(ctx, n.device, founding, cmp.Or[pages.Source](o.From, pages.Empty{}), func(founded ids.Strand) error {
+	m, err := strand.Found(ctx, n.device, f, from, func(founded ids.Strand) error {
 		id = founded
 		return n.record(erasingKey(id), []byte{1}) // until the membership is saved
 	})
@@ -56,15 +71,17 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*stran
 	defer n.changing.Unlock()
 	n.naming.Lock()
 	defer n.naming.Unlock()
-	if err == nil && n.isTaken(name) {
-		err = taken
+	if err == nil && creator.IsZero() {
+		err = n.checkNameFree(f.Name)
+	} else if err == nil {
+		m.Name = n.freeName(f.Name)
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.finishErasure(id))
 	}
 	batch := n.device.Disk.NewBatch()
 	batch.Delete(erasingKey(id))
-	return n.add(batch, id, m, ids.Device{})
+	return n.add(batch, id, m, creator)
 }
 
 // add saves a strand with the rest of a batch, and opens it. The caller holds n.changing.

@@ -7,6 +7,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/device/placement"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/strands/poolclient"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/pool"
@@ -90,20 +91,20 @@ func (h *Host) StuckGuests() (names []string) {
 func (h *Host) Tender() *placement.Tender { return h.tender }
 
 // FindPool reads a pool by its address.
-func (n *Node) FindPool(ctx context.Context, address string) (placement.Pool, error) {
+func (n *Node) FindPool(ctx context.Context, address string) (poolclient.Pool, error) {
 	l, err := invite.ParsePoolAddress(address)
 	if err != nil {
-		return placement.Pool{}, err
+		return poolclient.Pool{}, err
 	}
-	return placement.Find(ctx, &n.device.Device.Device, l, n.config.Relays)
+	return poolclient.Find(ctx, &n.device.Device.Device, l, n.config.Relays)
 }
 
 // HandOver is [placement.HandOver].
-func (n *Node) HandOver(ctx context.Context, s *strand.Strand, bytes int64, to placement.Pool) error {
+func (n *Node) HandOver(ctx context.Context, s *strand.Strand, bytes int64, to poolclient.Pool) error {
 	return placement.HandOver(ctx, s, bytes, to, n.device.Self, n.enlistForPool)
 }
 
-func (n *Node) enlistForPool(ctx context.Context, p placement.Pool, host ids.Device, l invite.Link, bytes int64) error {
+func (n *Node) enlistForPool(ctx context.Context, p poolclient.Pool, host ids.Device, l invite.Link, bytes int64) error {
 	request := &wire.Enlist{Token: p.Token, Bytes: bytes}
 	if l.Key == nil {
 		request.WouldTake = l.Strand[:]
@@ -129,6 +130,6 @@ func (n *Node) creatorToPassOn(id ids.Strand) ids.Device {
 }
 
 // AddressIn returns the address at which one of a pool's hosts takes that pool's guests.
-func AddressIn(p placement.Pool, host ids.Device) HostAddress {
+func AddressIn(p poolclient.Pool, host ids.Device) HostAddress {
 	return HostAddress{host, p.Relays, p.Token}
 }

@@ -4,24 +4,16 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"crypto/hmac"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/strands/poolclient"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/pool"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
-
-// A pool's address has the pool's voters of the day that it was printed, its relays and its token. It outlasts them all.
-// Anyone who has it can pose as a host at the relays. So a device believes only a majority of voters that prove their
-// descent from those, as the holder of a link does, and takes only the hosts that all of them list.
-//
-// A majority of former voters can sign a second line of descent, and the first keeper was a majority by itself. An address
-// that was printed after their time doesn't heed them. With an earlier one, nothing tells the two lines apart, so a device
-// that hears of both believes neither.
 
 // Address returns the address by which apps bring strands to a pool.
 func Address(s *strand.Strand) (string, error) {
@@ -41,33 +33,28 @@ func Address(s *strand.Strand) (string, error) {
 }
 
 // Read returns a pool of which this device is a member, fresh.
-func Read(ctx context.Context, s *strand.Strand) (Pool, error) {
+func Read(ctx context.Context, s *strand.Strand) (poolclient.Pool, error) {
 	if err := s.Refresh(ctx); err != nil {
-		return Pool{}, err
+		return poolclient.Pool{}, err
 	}
 	return Last(s)
 }
 
 // Last is [Read] for the pool as this device last saw it.
-func Last(s *strand.Strand) (Pool, error) {
+func Last(s *strand.Strand) (poolclient.Pool, error) {
 	r, err := s.Roster()
 	if err != nil {
-		return Pool{}, err
+		return poolclient.Pool{}, err
 	} else if r.Pool == nil {
-		return Pool{}, roster.ErrNoPool
+		return poolclient.Pool{}, roster.ErrNoPool
 	}
-	return Pool{ID: s.ID(), Relays: r.Relays, Table: r.Pool}, nil
+	return poolclient.Pool{ID: s.ID(), Relays: r.Relays, Table: r.Pool}, nil
 }
-
-// Admits reports whether a token is that of the pool's address.
-func (p Pool) Admits(token []byte) bool { return p.Table != nil && hmac.Equal(token, p.Token) }
-
-var errWrongAddress = failure.New(failure.Forbidden, "the pool's address is wrong")
 
 // ServeTable answers the call that [Find] makes.
 func ServeTable(ctx context.Context, s *strand.Strand, token []byte) (*wire.Reply, error) {
 	if p, _ := Last(s); !p.Admits(token) {
-		return nil, errWrongAddress
+		return nil, poolclient.ErrWrongAddress
 	}
 	p, err := Read(ctx, s)
 	if err = cmp.Or(err, s.Shut()); err != nil { // after a recovery, this table is no longer the pool's

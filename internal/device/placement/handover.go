@@ -7,24 +7,14 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/strands/poolclient"
 	"github.com/strandline/strandline/internal/strands/strand"
-	"github.com/strandline/strandline/internal/trust/pool"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-// CheckRoom fails unless the pool has a host that could take a new strand.
-func (p Pool) CheckRoom() error {
-	if p.Next(pool.Guest{}, ids.Device{}).None() {
-		return errNoHost
-	}
-	return nil
-}
-
-var errNoHost = failure.New(failure.Overloaded, "the pool has no host that is running and has room for the strand: ask its keeper to add some")
-
 // HandOver has a pool choose a strand's hosts from now on, and gives it the first of them. self is an admin's device,
 // and the strand has so many bytes. It may be repeated.
-func HandOver(ctx context.Context, s *strand.Strand, bytes int64, p Pool, self ids.Device, enlist Enlist) error {
+func HandOver(ctx context.Context, s *strand.Strand, bytes int64, p poolclient.Pool, self ids.Device, enlist Enlist) error {
 	var hosts []ids.Device
 	for _, h := range p.Hosts {
 		hosts = append(hosts, h.Device)
@@ -35,16 +25,26 @@ func HandOver(ctx context.Context, s *strand.Strand, bytes int64, p Pool, self i
 	if _, err := s.Submit(ctx, strand.Request{Op: roster.SetPool(p.ID, hosts)}); err != nil {
 		return err
 	}
-	m := &move{guest: s, bytes: bytes, self: self, enlist: enlist, hasty: true, read: func(context.Context) (Pool, error) { return p, nil }}
+	m := &move{guest: s, bytes: bytes, self: self, enlist: enlist, hasty: true, read: func(context.Context) (poolclient.Pool, error) { return p, nil }}
 	err := m.run(ctx)
 	if g := s.AsGuest(); err == nil && len(g.Voting)+len(g.Joining) == 0 {
-		err = errNoHost
+		err = poolclient.ErrNoHost
 	}
 	if err != nil {
 		return failure.Unfinished(err, "the strand has been handed to the pool, but lacks some of its hosts: %v", err)
 	}
 	AwaitVoters(ctx, s)
 	return nil
+}
+
+// Spread gives the other hosts a strand that this one has just founded. What it hasn't done in a call's time is left to the tender.
+func Spread(ctx context.Context, s *strand.Strand, p poolclient.Pool, self ids.Device, enlist Enlist) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Call)
+	defer cancel()
+	m := &move{guest: s, self: self, enlist: enlist, hasty: true, read: func(context.Context) (poolclient.Pool, error) { return p, nil }}
+	if m.run(ctx) == nil {
+		AwaitVoters(ctx, s)
+	}
 }
 
 // AwaitVoters gives a strand's storage devices a moment to take their seats and relieve its founder, which may then

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/strands/poolclient"
 	"github.com/strandline/strandline/internal/trust/pool"
 )
 
@@ -29,7 +30,7 @@ func (l *lapses) in(guest ids.Strand) map[ids.Device]time.Time {
 }
 
 // look asks nobody while all hosts can open their strands.
-func (l *lapses) look(ctx context.Context, p Pool, absences func(context.Context) map[ids.Strand][]ids.Device) {
+func (l *lapses) look(ctx context.Context, p poolclient.Pool, absences func(context.Context) map[ids.Strand][]ids.Device) {
 	if !slices.ContainsFunc(p.Hosts, func(h pool.Host) bool { return h.HasUnopened && !h.Failed }) {
 		l.since.Store(nil)
 		return
@@ -53,7 +54,7 @@ func (l *lapses) look(ctx context.Context, p Pool, absences func(context.Context
 }
 
 // seenBy returns the pool as it is for one guest.
-func (l *lapses) seenBy(guest ids.Strand, p Pool) Pool {
+func (l *lapses) seenBy(guest ids.Strand, p poolclient.Pool) poolclient.Pool {
 	for d, since := range l.in(guest) {
 		if time.Since(since) >= p.ReplaceAfter {
 			p.Table = p.WithDead(d)

@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/strands/poolclient"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/pool"
@@ -36,16 +37,7 @@ const (
 
 // Enlist asks one of a pool's hosts to redeem an invitation to a strand of so many bytes, and returns once it has.
 // If the link has no key, the host only says whether it would.
-type Enlist func(ctx context.Context, p Pool, host ids.Device, l invite.Link, bytes int64) error
-
-// Pool is what one must know of a pool to give its hosts a guest.
-type Pool struct {
-	ID     ids.Strand
-	Relays []string
-	*pool.Table
-	// ClockLead is how far [Find] found the device's clock to be ahead of every relay's.
-	ClockLead time.Duration
-}
+type Enlist func(ctx context.Context, p poolclient.Pool, host ids.Device, l invite.Link, bytes int64) error
 
 // move takes the steps that one guest needs. It keeps nothing that matters: one that is cut short is finished by the next.
 type move struct {
@@ -54,7 +46,7 @@ type move struct {
 	self   ids.Device
 	enlist Enlist
 	// read returns the pool as it is now.
-	read func(context.Context) (Pool, error)
+	read func(context.Context) (poolclient.Pool, error)
 	// shed is as in [pool.Table.Next].
 	shed ids.Device
 	// hasty ends the move once all that is left is to wait for copies.
@@ -129,7 +121,7 @@ func (m *move) hasStalled(ctx context.Context, n *newcomer) bool {
 }
 
 // next reads the guest and then the pool, both fresh. That also wakes an idle guest, and has it replace a dead leader.
-func (m *move) next(ctx context.Context) (p Pool, step pool.Step, err error) {
+func (m *move) next(ctx context.Context) (p poolclient.Pool, step pool.Step, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.Pursuit)
 	defer cancel()
 	if err = m.guest.Refresh(ctx); err == nil {
@@ -144,7 +136,7 @@ func (m *move) next(ctx context.Context) (p Pool, step pool.Step, err error) {
 
 // appoint offers one invitation to each host in turn, so at most one of them joins, however late it answers.
 // It commits that only once a host has said that it would, so that refusals leave an idle strand as it is.
-func (m *move) appoint(ctx context.Context, p Pool, hosts []ids.Device) error {
+func (m *move) appoint(ctx context.Context, p poolclient.Pool, hosts []ids.Device) error {
 	r, err := m.guest.Roster()
 	if err != nil {
 		return err
@@ -181,7 +173,7 @@ func (m *move) appoint(ctx context.Context, p Pool, hosts []ids.Device) error {
 
 // isSupplied reports whether the guest needs no further host. The offers to silent hosts take long enough for another
 // device's move to have found it some, and no invitation fails for that while none is redeemed.
-func (m *move) isSupplied(ctx context.Context, p Pool) bool {
+func (m *move) isSupplied(ctx context.Context, p poolclient.Pool) bool {
 	ctx, cancel := context.WithTimeout(ctx, timing.Patience)
 	defer cancel()
 	if m.guest.Refresh(ctx) != nil {
@@ -192,7 +184,7 @@ func (m *move) isSupplied(ctx context.Context, p Pool) bool {
 	return g.Pool == p.ID && len(p.Next(g, m.shed).Appoint) == 0
 }
 
-func (m *move) offer(ctx context.Context, p Pool, host ids.Device, l invite.Link) error {
+func (m *move) offer(ctx context.Context, p poolclient.Pool, host ids.Device, l invite.Link) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, offerTime, errSilentHost)
 	defer cancel()
 	return m.enlist(ctx, p, host, l, m.bytes)

@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/strands/poolclient"
 	"github.com/strandline/strandline/internal/trust/pool"
 )
 
@@ -133,7 +134,7 @@ func (r *repairs) pass(ctx context.Context) (unfinished bool) {
 
 // recheckIfBack has a host that was away ask each guest's voters whether it still is one, since an idle strand would never
 // say. It then deletes those that have moved.
-func (r *repairs) recheckIfBack(ctx context.Context, p Pool) {
+func (r *repairs) recheckIfBack(ctx context.Context, p poolclient.Pool) {
 	self := p.Host(r.Device.Self)
 	if !p.Well(self) || r.rechecking.Load() {
 		return
@@ -168,7 +169,7 @@ func (t *Tender) GiveWay(ctx context.Context) {
 }
 
 // read returns the pool, fresh, and with this host's own load as it is now.
-func (r *repairs) read(ctx context.Context) (Pool, error) {
+func (r *repairs) read(ctx context.Context) (poolclient.Pool, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.Pursuit)
 	defer cancel()
 	_, s, err := r.Pool()
@@ -176,7 +177,7 @@ func (r *repairs) read(ctx context.Context) (Pool, error) {
 		return r.findFormer(ctx)
 	}
 	if err := s.Refresh(ctx); err != nil {
-		return Pool{}, err
+		return poolclient.Pool{}, err
 	}
 	p, _, err := r.Pool()
 	if err == nil {
@@ -187,18 +188,18 @@ func (r *repairs) read(ctx context.Context) (Pool, error) {
 }
 
 // findFormer reads the pool as any holder of its address would.
-func (r *repairs) findFormer(ctx context.Context) (Pool, error) {
+func (r *repairs) findFormer(ctx context.Context) (poolclient.Pool, error) {
 	address, err := r.formerPool()
 	if err != nil {
-		return Pool{}, ErrNoPool
+		return poolclient.Pool{}, ErrNoPool
 	}
-	found, err, _ := r.finding.Do("", func() (any, error) { return Find(ctx, &r.Device.Device.Device, address, r.Relays) })
-	p, _ := found.(Pool)
+	found, err, _ := r.finding.Do("", func() (any, error) { return poolclient.Find(ctx, &r.Device.Device.Device, address, r.Relays) })
+	p, _ := found.(poolclient.Pool)
 	return p, err
 }
 
 // due lists the guests that it is this host's turn to move, those in danger first. It wakes none.
-func (r *repairs) due(p Pool) []*need {
+func (r *repairs) due(p poolclient.Pool) []*need {
 	self, now, guests := r.Device.Self, time.Now(), r.Guests(p.ID)
 	// Hosts whose turns overlap then seldom pick the same guest.
 	rand.Shuffle(len(guests), func(i, j int) { guests[i], guests[j] = guests[j], guests[i] })
@@ -245,7 +246,7 @@ func (r *repairs) move(ctx context.Context, n *need) error {
 	if err != nil {
 		return err
 	}
-	read := func(ctx context.Context) (Pool, error) {
+	read := func(ctx context.Context) (poolclient.Pool, error) {
 		p, err := r.read(ctx)
 		if err != nil {
 			return p, err
@@ -270,7 +271,7 @@ func (r *repairs) begin(n *need) {
 	}
 }
 
-func (r *repairs) end(n *need, err error, p Pool) {
+func (r *repairs) end(n *need, err error, p poolclient.Pool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if n.shed {

@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/kv"
+	"github.com/strandline/strandline/internal/strands/poolclient"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/pool"
@@ -80,9 +81,9 @@ func (t *Tender) Notice(id ids.Strand, table *pool.Table) {
 }
 
 // Pool returns this host's pool as it last saw it, and its strand. t is nil on a node that is no host.
-func (t *Tender) Pool() (Pool, *strand.Strand, error) {
+func (t *Tender) Pool() (poolclient.Pool, *strand.Strand, error) {
 	if t == nil {
-		return Pool{}, nil, ErrNoPool
+		return poolclient.Pool{}, nil, ErrNoPool
 	}
 	if id := t.serves.Load(); id != nil {
 		if s, err := t.Strand(*id); err == nil && !s.Removed() {
@@ -91,7 +92,7 @@ func (t *Tender) Pool() (Pool, *strand.Strand, error) {
 			}
 		}
 	}
-	return Pool{}, nil, ErrNoPool
+	return poolclient.Pool{}, nil, ErrNoPool
 }
 
 // Stores reports whether a pool's own strand counts on a host, or is about to.

@@ -4049,6 +4049,7 @@ type Call struct {
 	//	*Call_SharedStrands
 	//	*Call_PoolWaits
 	//	*Call_FindStrands
+	//	*Call_Found
 	//	*Call_Slow
 	Request isCall_Request `protobuf_oneof:"request"`
 	// As in Submit.
@@ -4273,6 +4274,15 @@ func (x *Call) GetFindStrands() *FindStrands {
 	return nil
 }
 
+func (x *Call) GetFound() *Found {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Found); ok {
+			return x.Found
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetSlow() bool {
 	if x != nil {
 		if x, ok := x.Request.(*Call_Slow); ok {
@@ -4400,6 +4410,10 @@ type Call_FindStrands struct {
 	FindStrands *FindStrands `protobuf:"bytes,180,opt,name=find_strands,json=findStrands,proto3,oneof"` // to a pool's host; the body of the reply is a FoundStrands
 }
 
+type Call_Found struct {
+	Found *Found `protobuf:"bytes,181,opt,name=found,proto3,oneof"` // to a pool's host; the body of the reply is the strand's address
+}
+
 type Call_Slow struct {
 	Slow bool `protobuf:"varint,140,opt,name=slow,proto3,oneof"` // which of the commits that you have led were slow? The body of the reply is a list of waits.Commit, as JSON
 }
@@ -4440,7 +4454,135 @@ func (*Call_PoolWaits) isCall_Request() {}
 
 func (*Call_FindStrands) isCall_Request() {}
 
+func (*Call_Found) isCall_Request() {}
+
 func (*Call_Slow) isCall_Request() {}
+
+// Found asks a pool's host to found a strand for a device that can't store one. It may be repeated.
+type Found struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Token        []byte                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`     // of the pool's address
+	Salt         uint64                 `protobuf:"fixed64,2,opt,name=salt,proto3" json:"salt,omitempty"`     // of the first council, whose only voter is the host. So both know the strand's id
+	Admin        []byte                 `protobuf:"bytes,3,opt,name=admin,proto3" json:"admin,omitempty"`     // the device
+	Consent      []byte                 `protobuf:"bytes,4,opt,name=consent,proto3" json:"consent,omitempty"` // its own, to be in the strand
+	Creator      []byte                 `protobuf:"bytes,5,opt,name=creator,proto3" json:"creator,omitempty"` // the key against whose share the strand counts
+	Proof        []byte                 `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`     // by that key, of the strand's id
+	Name         string                 `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
+	MemberName   string                 `protobuf:"bytes,8,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
+	DefaultCan   string                 `protobuf:"bytes,9,opt,name=default_can,json=defaultCan,proto3" json:"default_can,omitempty"`
+	MigrationKey string                 `protobuf:"bytes,10,opt,name=migration_key,json=migrationKey,proto3" json:"migration_key,omitempty"`
+	// The host only says whether it would.
+	OnlyAsking    bool `protobuf:"varint,11,opt,name=only_asking,json=onlyAsking,proto3" json:"only_asking,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Found) Reset() {
+	*x = Found{}
+	mi := &file_strandline_wire_messages_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Found) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Found) ProtoMessage() {}
+
+func (x *Found) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_wire_messages_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Found.ProtoReflect.Descriptor instead.
+func (*Found) Descriptor() ([]byte, []int) {
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Found) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *Found) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
+}
+
+func (x *Found) GetAdmin() []byte {
+	if x != nil {
+		return x.Admin
+	}
+	return nil
+}
+
+func (x *Found) GetConsent() []byte {
+	if x != nil {
+		return x.Consent
+	}
+	return nil
+}
+
+func (x *Found) GetCreator() []byte {
+	if x != nil {
+		return x.Creator
+	}
+	return nil
+}
+
+func (x *Found) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *Found) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Found) GetMemberName() string {
+	if x != nil {
+		return x.MemberName
+	}
+	return ""
+}
+
+func (x *Found) GetDefaultCan() string {
+	if x != nil {
+		return x.DefaultCan
+	}
+	return ""
+}
+
+func (x *Found) GetMigrationKey() string {
+	if x != nil {
+		return x.MigrationKey
+	}
+	return ""
+}
+
+func (x *Found) GetOnlyAsking() bool {
+	if x != nil {
+		return x.OnlyAsking
+	}
+	return false
+}
 
 // FindStrands asks a pool's host for the guests that have had a personal key.
 type FindStrands struct {
@@ -4454,7 +4596,7 @@ type FindStrands struct {
 
 func (x *FindStrands) Reset() {
 	*x = FindStrands{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[32]
+	mi := &file_strandline_wire_messages_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4466,7 +4608,7 @@ func (x *FindStrands) String() string {
 func (*FindStrands) ProtoMessage() {}
 
 func (x *FindStrands) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[32]
+	mi := &file_strandline_wire_messages_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4479,7 +4621,7 @@ func (x *FindStrands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStrands.ProtoReflect.Descriptor instead.
 func (*FindStrands) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{32}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FindStrands) GetToken() []byte {
@@ -4514,7 +4656,7 @@ type FoundStrands struct {
 
 func (x *FoundStrands) Reset() {
 	*x = FoundStrands{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[33]
+	mi := &file_strandline_wire_messages_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4526,7 +4668,7 @@ func (x *FoundStrands) String() string {
 func (*FoundStrands) ProtoMessage() {}
 
 func (x *FoundStrands) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[33]
+	mi := &file_strandline_wire_messages_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4539,7 +4681,7 @@ func (x *FoundStrands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundStrands.ProtoReflect.Descriptor instead.
 func (*FoundStrands) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{33}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FoundStrands) GetStrands() []*FoundStrands_Strand {
@@ -4579,7 +4721,7 @@ type Live struct {
 
 func (x *Live) Reset() {
 	*x = Live{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[34]
+	mi := &file_strandline_wire_messages_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4591,7 +4733,7 @@ func (x *Live) String() string {
 func (*Live) ProtoMessage() {}
 
 func (x *Live) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[34]
+	mi := &file_strandline_wire_messages_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4604,7 +4746,7 @@ func (x *Live) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Live.ProtoReflect.Descriptor instead.
 func (*Live) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{34}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Live) GetSeen() [][]byte {
@@ -4666,7 +4808,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[35]
+	mi := &file_strandline_wire_messages_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4678,7 +4820,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[35]
+	mi := &file_strandline_wire_messages_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4691,7 +4833,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{35}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Cancel) GetId() uint64 {
@@ -4713,7 +4855,7 @@ type ResultsAt struct {
 
 func (x *ResultsAt) Reset() {
 	*x = ResultsAt{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[36]
+	mi := &file_strandline_wire_messages_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4725,7 +4867,7 @@ func (x *ResultsAt) String() string {
 func (*ResultsAt) ProtoMessage() {}
 
 func (x *ResultsAt) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[36]
+	mi := &file_strandline_wire_messages_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4738,7 +4880,7 @@ func (x *ResultsAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultsAt.ProtoReflect.Descriptor instead.
 func (*ResultsAt) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{36}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ResultsAt) GetIndex() uint64 {
@@ -4767,7 +4909,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[37]
+	mi := &file_strandline_wire_messages_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4779,7 +4921,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[37]
+	mi := &file_strandline_wire_messages_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4792,7 +4934,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{37}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Outline) GetWhole() bool {
@@ -4831,7 +4973,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[38]
+	mi := &file_strandline_wire_messages_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4843,7 +4985,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[38]
+	mi := &file_strandline_wire_messages_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4856,7 +4998,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{38}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -4927,7 +5069,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[39]
+	mi := &file_strandline_wire_messages_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4939,7 +5081,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[39]
+	mi := &file_strandline_wire_messages_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4952,7 +5094,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{39}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -4993,7 +5135,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[40]
+	mi := &file_strandline_wire_messages_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5005,7 +5147,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[40]
+	mi := &file_strandline_wire_messages_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5018,7 +5160,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{40}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -5090,7 +5232,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[41]
+	mi := &file_strandline_wire_messages_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5102,7 +5244,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[41]
+	mi := &file_strandline_wire_messages_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5115,7 +5257,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{41}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -5246,7 +5388,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[42]
+	mi := &file_strandline_wire_messages_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5258,7 +5400,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[42]
+	mi := &file_strandline_wire_messages_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5271,7 +5413,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{42}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{43}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -5292,7 +5434,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[43]
+	mi := &file_strandline_wire_messages_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5304,7 +5446,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[43]
+	mi := &file_strandline_wire_messages_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5317,7 +5459,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{43}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Ticket) GetName() string {
@@ -5374,7 +5516,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[44]
+	mi := &file_strandline_wire_messages_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5386,7 +5528,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[44]
+	mi := &file_strandline_wire_messages_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5399,7 +5541,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{44}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -5429,7 +5571,7 @@ type Tip struct {
 
 func (x *Tip) Reset() {
 	*x = Tip{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[45]
+	mi := &file_strandline_wire_messages_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5441,7 +5583,7 @@ func (x *Tip) String() string {
 func (*Tip) ProtoMessage() {}
 
 func (x *Tip) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[45]
+	mi := &file_strandline_wire_messages_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5454,7 +5596,7 @@ func (x *Tip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tip.ProtoReflect.Descriptor instead.
 func (*Tip) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{45}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Tip) GetHistory() uint64 {
@@ -5490,7 +5632,7 @@ type FoundStrands_Strand struct {
 
 func (x *FoundStrands_Strand) Reset() {
 	*x = FoundStrands_Strand{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[46]
+	mi := &file_strandline_wire_messages_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5502,7 +5644,7 @@ func (x *FoundStrands_Strand) String() string {
 func (*FoundStrands_Strand) ProtoMessage() {}
 
 func (x *FoundStrands_Strand) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[46]
+	mi := &file_strandline_wire_messages_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5515,7 +5657,7 @@ func (x *FoundStrands_Strand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundStrands_Strand.ProtoReflect.Descriptor instead.
 func (*FoundStrands_Strand) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{33, 0}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *FoundStrands_Strand) GetId() []byte {
@@ -5924,7 +6066,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1b\n" +
-	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\x8d\b\n" +
+	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xbe\b\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -5950,7 +6092,8 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x0eshared_strands\x18[ \x01(\fH\x00R\rsharedStrands\x12\x1f\n" +
 	"\n" +
 	"pool_waits\x18\\ \x01(\x06H\x00R\tpoolWaits\x12B\n" +
-	"\ffind_strands\x18\xb4\x01 \x01(\v2\x1c.strandline.wire.FindStrandsH\x00R\vfindStrands\x12\x15\n" +
+	"\ffind_strands\x18\xb4\x01 \x01(\v2\x1c.strandline.wire.FindStrandsH\x00R\vfindStrands\x12/\n" +
+	"\x05found\x18\xb5\x01 \x01(\v2\x16.strandline.wire.FoundH\x00R\x05found\x12\x15\n" +
 	"\x04slow\x18\x8c\x01 \x01(\bH\x00R\x04slow\x12\x12\n" +
 	"\x04form\x18\x0f \x01(\rR\x04form\x12\x18\n" +
 	"\ahistory\x18\x1f \x01(\x06R\ahistory\x124\n" +
@@ -5958,7 +6101,23 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x06claims\x18) \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12,\n" +
 	"\x05stamp\x18* \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12)\n" +
 	"\x04live\x18\x16 \x01(\v2\x15.strandline.wire.LiveR\x04liveB\t\n" +
-	"\arequest\"K\n" +
+	"\arequest\"\xad\x02\n" +
+	"\x05Found\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\fR\x05token\x12\x12\n" +
+	"\x04salt\x18\x02 \x01(\x06R\x04salt\x12\x14\n" +
+	"\x05admin\x18\x03 \x01(\fR\x05admin\x12\x18\n" +
+	"\aconsent\x18\x04 \x01(\fR\aconsent\x12\x18\n" +
+	"\acreator\x18\x05 \x01(\fR\acreator\x12\x14\n" +
+	"\x05proof\x18\x06 \x01(\fR\x05proof\x12\x12\n" +
+	"\x04name\x18\a \x01(\tR\x04name\x12\x1f\n" +
+	"\vmember_name\x18\b \x01(\tR\n" +
+	"memberName\x12\x1f\n" +
+	"\vdefault_can\x18\t \x01(\tR\n" +
+	"defaultCan\x12#\n" +
+	"\rmigration_key\x18\n" +
+	" \x01(\tR\fmigrationKey\x12\x1f\n" +
+	"\vonly_asking\x18\v \x01(\bR\n" +
+	"onlyAsking\"K\n" +
 	"\vFindStrands\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -6072,7 +6231,7 @@ func file_strandline_wire_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_strandline_wire_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_strandline_wire_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_strandline_wire_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_strandline_wire_messages_proto_goTypes = []any{
 	(Reason)(0),                 // 0: strandline.wire.Reason
 	(Cause)(0),                  // 1: strandline.wire.Cause
@@ -6110,21 +6269,22 @@ var file_strandline_wire_messages_proto_goTypes = []any{
 	(*StaleDisk)(nil),           // 33: strandline.wire.StaleDisk
 	(*Claim)(nil),               // 34: strandline.wire.Claim
 	(*Call)(nil),                // 35: strandline.wire.Call
-	(*FindStrands)(nil),         // 36: strandline.wire.FindStrands
-	(*FoundStrands)(nil),        // 37: strandline.wire.FoundStrands
-	(*Live)(nil),                // 38: strandline.wire.Live
-	(*Cancel)(nil),              // 39: strandline.wire.Cancel
-	(*ResultsAt)(nil),           // 40: strandline.wire.ResultsAt
-	(*Outline)(nil),             // 41: strandline.wire.Outline
-	(*Step)(nil),                // 42: strandline.wire.Step
-	(*LogAfter)(nil),            // 43: strandline.wire.LogAfter
-	(*Enlist)(nil),              // 44: strandline.wire.Enlist
-	(*Reply)(nil),               // 45: strandline.wire.Reply
-	(*Unknown)(nil),             // 46: strandline.wire.Unknown
-	(*Ticket)(nil),              // 47: strandline.wire.Ticket
-	(*Whereabouts)(nil),         // 48: strandline.wire.Whereabouts
-	(*Tip)(nil),                 // 49: strandline.wire.Tip
-	(*FoundStrands_Strand)(nil), // 50: strandline.wire.FoundStrands.Strand
+	(*Found)(nil),               // 36: strandline.wire.Found
+	(*FindStrands)(nil),         // 37: strandline.wire.FindStrands
+	(*FoundStrands)(nil),        // 38: strandline.wire.FoundStrands
+	(*Live)(nil),                // 39: strandline.wire.Live
+	(*Cancel)(nil),              // 40: strandline.wire.Cancel
+	(*ResultsAt)(nil),           // 41: strandline.wire.ResultsAt
+	(*Outline)(nil),             // 42: strandline.wire.Outline
+	(*Step)(nil),                // 43: strandline.wire.Step
+	(*LogAfter)(nil),            // 44: strandline.wire.LogAfter
+	(*Enlist)(nil),              // 45: strandline.wire.Enlist
+	(*Reply)(nil),               // 46: strandline.wire.Reply
+	(*Unknown)(nil),             // 47: strandline.wire.Unknown
+	(*Ticket)(nil),              // 48: strandline.wire.Ticket
+	(*Whereabouts)(nil),         // 49: strandline.wire.Whereabouts
+	(*Tip)(nil),                 // 50: strandline.wire.Tip
+	(*FoundStrands_Strand)(nil), // 51: strandline.wire.FoundStrands.Strand
 }
 var file_strandline_wire_messages_proto_depIdxs = []int32{
 	9,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
@@ -6136,13 +6296,13 @@ var file_strandline_wire_messages_proto_depIdxs = []int32{
 	26, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
 	28, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
 	35, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	45, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	46, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	47, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	46, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	47, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	48, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
 	33, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	13, // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	12, // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
-	39, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
+	40, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
 	30, // 16: strandline.wire.Envelope.vitals:type_name -> strandline.wire.Vitals
 	20, // 17: strandline.wire.Envelope.synced:type_name -> strandline.wire.Synced
 	10, // 18: strandline.wire.Envelope.busy:type_name -> strandline.wire.Busy
@@ -6178,29 +6338,30 @@ var file_strandline_wire_messages_proto_depIdxs = []int32{
 	34, // 48: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
 	31, // 49: strandline.wire.Vitals.crowding:type_name -> strandline.wire.Crowding
 	32, // 50: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	44, // 51: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	42, // 52: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	41, // 53: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	43, // 54: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	43, // 55: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	40, // 56: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
-	36, // 57: strandline.wire.Call.find_strands:type_name -> strandline.wire.FindStrands
-	8,  // 58: strandline.wire.Call.warrant:type_name -> strandline.wire.Signature
-	34, // 59: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
-	32, // 60: strandline.wire.Call.stamp:type_name -> strandline.wire.Stamp
-	38, // 61: strandline.wire.Call.live:type_name -> strandline.wire.Live
-	50, // 62: strandline.wire.FoundStrands.strands:type_name -> strandline.wire.FoundStrands.Strand
-	8,  // 63: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	5,  // 64: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	5,  // 65: strandline.wire.Reply.next_failed:type_name -> strandline.wire.Failure
-	7,  // 66: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	7,  // 67: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	49, // 68: strandline.wire.Whereabouts.tips:type_name -> strandline.wire.Tip
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	45, // 51: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	43, // 52: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	42, // 53: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	44, // 54: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	44, // 55: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	41, // 56: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
+	37, // 57: strandline.wire.Call.find_strands:type_name -> strandline.wire.FindStrands
+	36, // 58: strandline.wire.Call.found:type_name -> strandline.wire.Found
+	8,  // 59: strandline.wire.Call.warrant:type_name -> strandline.wire.Signature
+	34, // 60: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
+	32, // 61: strandline.wire.Call.stamp:type_name -> strandline.wire.Stamp
+	39, // 62: strandline.wire.Call.live:type_name -> strandline.wire.Live
+	51, // 63: strandline.wire.FoundStrands.strands:type_name -> strandline.wire.FoundStrands.Strand
+	8,  // 64: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	5,  // 65: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	5,  // 66: strandline.wire.Reply.next_failed:type_name -> strandline.wire.Failure
+	7,  // 67: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	7,  // 68: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	50, // 69: strandline.wire.Whereabouts.tips:type_name -> strandline.wire.Tip
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_strandline_wire_messages_proto_init() }
@@ -6252,6 +6413,7 @@ func file_strandline_wire_messages_proto_init() {
 		(*Call_SharedStrands)(nil),
 		(*Call_PoolWaits)(nil),
 		(*Call_FindStrands)(nil),
+		(*Call_Found)(nil),
 		(*Call_Slow)(nil),
 	}
 	type x struct{}
@@ -6260,7 +6422,7 @@ func file_strandline_wire_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_wire_messages_proto_rawDesc), len(file_strandline_wire_messages_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

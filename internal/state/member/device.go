@@ -37,6 +37,9 @@ type Device struct {
 	// Panicked, unless nil, is told of a panic in a strand's tasks or background work, which otherwise ends the process. It must not block.
 	Panicked func(strand ids.Strand, cause error)
 
+	// KeyForAll is the public half of the device's recovery key for all its strands, if it has one.
+	KeyForAll atomic.Pointer[ed25519.PublicKey]
+
 	Suspended, Metered atomic.Bool
 	// NetworkChanged is broadcast after either of those has changed.
 	NetworkChanged task.Signal

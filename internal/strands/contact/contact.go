@@ -29,10 +29,14 @@ type Contact struct {
 	Arbiter   *arbiter.Arbiter
 	// Update passes the membership on to Presence.
 	Update func()
+	// Offers keeps an earlier key for all strands from overtaking a later one.
+	Offers task.LongLock
+	// WaitApplied returns once the known roster shows the commit at a log index.
+	WaitApplied func(context.Context, uint64) error
 
 	tally                             early.Tally
 	lookingUp, relisting, reoutlining atomic.Bool
-	droppingFallbacks                 atomic.Bool
+	droppingFallbacks, offering       atomic.Bool
 	// live is made when it is first needed, which on a host is never.
 	live       *live.Queries
 	makingLive sync.Once

@@ -1,6 +1,7 @@
 package strand
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -22,7 +23,7 @@ func Found(ctx context.Context, d *Device, f roster.Founding, from pages.Source,
 		return nil, failure.New(failure.TooLarge, "a strand holds at most %d GiB", sequencer.MaxStrandPages*pages.Size>>30)
 	}
 	var first *wire.Council
-	f.Strand, first = council.First(d.Self)
+	f.Strand, first = council.FirstWith(d.Self, cmp.Or(f.Salt, ids.Nonce()))
 	f.Level = d.Level
 	f.Device, f.Seat, f.Consent, f.Now = d.Self, ids.Nonce(), roster.SignConsent(d.Key, f.Strand), d.Now()
 	if err := begin(f.Strand); err != nil {

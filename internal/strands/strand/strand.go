@@ -4,7 +4,6 @@ package strand
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"sync/atomic"
 
@@ -39,8 +38,6 @@ type Device struct {
 	CopiesDir string
 	// Relays are the node's own, which any strand may try if those that it lists fail.
 	Relays []string
-	// KeyForAll is the public half of the device's recovery key for all its strands, if it has one.
-	KeyForAll atomic.Pointer[ed25519.PublicKey]
 	// Storing is called when the device finds that it stores a strand. It must not block.
 	Storing func()
 	// Rerouted is called when a strand's relays or members have changed, or the device has left it. It must not block.
@@ -76,8 +73,6 @@ type Strand struct {
 	histories    *histories
 	admission    *Admission
 	router       *Router
-
-	offer keyOffer
 	// steward runs [steward.adjust]. It is nil until all the parts are ready for that.
 	steward atomic.Pointer[task.Worker]
 
@@ -170,11 +165,11 @@ func (s *Strand) assemble(l *local.Strand, d *Device, dormant Dormant) (_ *stewa
 		contact: s.contact, arbiter: s.histories.arbiter, herald: s.circle.herald, histories: s.histories, waits: d.Waits,
 	}
 	s.copyReport.lock = task.NewLongLock()
-	s.offer.key, s.offer.lock = &d.KeyForAll, task.NewLongLock()
+	s.contact.Offers, s.contact.WaitApplied = task.NewLongLock(), s.WaitApplied
 	return &steward{
 		Strand: l, roles: s.roles, seat: s.seat, copier: s.copier, reader: s.reader, submitter: s.submitter, remote: s.remote,
 		admission: s.admission, circle: s.circle, histories: s.histories, usher: &usher{Strand: l, seat: s.seat},
-		copyReport: &s.copyReport, offerKey: s.offerKeySoon,
+		copyReport: &s.copyReport, offerKey: s.contact.OfferKeySoon,
 	}, nil
 }
 

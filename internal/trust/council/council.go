@@ -47,9 +47,12 @@ func Follows(prev, next *wire.Council) bool {
 }
 
 // First returns a new strand's first council, and the strand's id, which is a hash of it.
-func First(founder ids.Device) (ids.Strand, *wire.Council) {
+func First(founder ids.Device) (ids.Strand, *wire.Council) { return FirstWith(founder, ids.Nonce()) }
+
+// FirstWith is [First] for a given salt, so that another device can know the id beforehand.
+func FirstWith(founder ids.Device, salt uint64) (ids.Strand, *wire.Council) {
 	c := New(0, 0, founder)
-	c.Salt = ids.Nonce()
+	c.Salt = salt
 	return identity(c), c
 }
 

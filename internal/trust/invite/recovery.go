@@ -70,6 +70,18 @@ func ParseRecoveryKey(text string) (k RecoveryKey, err error) {
 	return k, nil
 }
 
+// ParseKeyForAll reads a key for all strands, and also returns the key that signs for it.
+func ParseKeyForAll(text string) (RecoveryKey, ed25519.PrivateKey, error) {
+	key, err := ParseRecoveryKey(text)
+	if err != nil {
+		return key, nil, err
+	} else if !key.ForAll() {
+		return key, nil, invalid("the recovery key is for one strand, so it goes with that strand's address")
+	}
+	private, err := key.Private(ids.Strand{})
+	return key, private, err
+}
+
 // Private returns the key that signs for k in a strand.
 func (k RecoveryKey) Private(strand ids.Strand) (ed25519.PrivateKey, error) {
 	if k.ForAll() {

@@ -29,9 +29,20 @@ type Founding struct {
 	Level        level.Level
 	// Pool, unless nil, makes the strand a pool.
 	Pool *pool.Table
+	// Salt, unless 0, fixes the strand's id.
+	Salt uint64
+	// For, unless nil, is the first member's device, for which Device founds the strand as a pool's host.
+	For *Client
 }
 
-// Genesis creates the system tables. The founder is an admin, and its device the only storage device.
+// Client is a device that keeps no copy, and has a pool found a strand.
+type Client struct {
+	Pool    ids.Strand
+	Device  ids.Device
+	Consent []byte
+}
+
+// Genesis creates the system tables. The founder is an admin, and the founding device the only storage device.
 func Genesis(s programs.System, f Founding) error {
 	if f.DefaultCaps.Has(caps.Storage) {
 		return failure.New(failure.Invalid, "storage is granted device by device, so it can't be a default capability")
@@ -66,5 +77,21 @@ func Genesis(s programs.System, f Founding) error {
 	if err := c.admitMember(founder, Invitation{}); err != nil {
 		return err
 	}
-	return c.admitDevice(Device{ID: f.Device, Member: founder.ID, Storage: true, Seat: f.Seat, Consent: f.Consent})
+	storage := Device{ID: f.Device, Member: founder.ID, Storage: true, Seat: f.Seat, Consent: f.Consent}
+	if f.For == nil {
+		return c.admitDevice(storage)
+	}
+	return c.admitClient(*f.For, storage)
+}
+
+// admitClient gives the founding member to a client, and leaves the founding device as any host that a pool has chosen.
+func (c *change) admitClient(client Client, host Device) error {
+	founder := host.Member
+	host.Member, host.Host, host.AddedBy = memberID(host.ID[:]), true, founder
+	c.Actor, c.defaultStorage = client.Device, ids.Device{}
+	return cmp.Or(
+		c.admitDevice(Device{ID: client.Device, Member: founder, Consent: client.Consent}), c.setNoCopy(true),
+		c.admitMember(Member{ID: host.Member, Name: hostPrefix + host.ID.Short(), Caps: caps.Of(caps.Read)}, Invitation{Kind: PoolHost, Issuer: founder}),
+		c.admitDevice(host), c.savePooled(client.Pool, []ids.Device{host.ID}),
+	)
 }

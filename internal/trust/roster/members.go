@@ -21,7 +21,7 @@ const (
 	maxName        = 64
 )
 
-// memberID derives an id from something that a strand uses only once: its own id, or an invitation's key.
+// memberID derives an id from something that a strand uses only once: its own id, an invitation's key, or its founding host's.
 func memberID(origin []byte) string {
 	sum := sha256.Sum256(append([]byte("strandline member id\x00"), origin...))
 	return ids.Encoding.EncodeToString(sum[:])[:memberIDLength]

@@ -1,4 +1,4 @@
-package placement
+package poolclient
 
 import (
 	"context"
@@ -58,7 +58,7 @@ type search struct {
 func Find(ctx context.Context, d *member.Device, address invite.Link, ownRelays []string) (Pool, error) {
 	first := new(wire.Council)
 	if wire.Unmarshal(address.View, first) != nil {
-		return Pool{}, errWrongAddress
+		return Pool{}, ErrWrongAddress
 	}
 	s := &search{
 		device: d, address: address, errands: map[ids.Strand][]string{ids.NewStrand(): address.Relays},
