@@ -3,6 +3,7 @@ package store
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -97,4 +98,53 @@ func TestIdleStrandsKeepTheirPagesWithoutTheZeros(t *testing.T) {
 	if compactHeads < 20 || compactOld < 20 {
 		t.Errorf("only %d heads and %d older snapshots were found compact", compactHeads, compactOld)
 	}
+}
+
+// Each strand is compacted by whichever goroutine happens to use another, while its own may be at any step.
+func TestStrandsThatCompactEachOtherAtOnceKeepTheirPages(t *testing.T) {
+	const count, strands = 5, 8
+	type state [count]pages.Page
+	s, _ := openStrand(t, vfs.NewMem())
+	s.expanded.strands = make([]*Pages, 2)
+	var all sync.WaitGroup
+	for worker := range 4 {
+		var own [strands]*Pages
+		for i := range own {
+			var err error
+			own[i], err = s.Pages(ids.Strand{byte(worker), byte(i), 7})
+			ok(t, err)
+			own[i].Advance(Mark{}, pages.Changes{Count: count})
+		}
+		all.Go(func() {
+			var heads, shown [strands]state
+			var parked [strands]*Snapshot
+			check := func(held *Snapshot, want *state) {
+				for n := range uint32(count) {
+					var got pages.Page
+					if err := held.ReadAndKeep(n, &got); err != nil || got != want[n] {
+						t.Errorf("page %d of head %d has changed: %v", n, held.number, err)
+					}
+				}
+			}
+			rng := rand.New(rand.NewPCG(3, uint64(worker)))
+			for step := 0; step < 300 && !t.Failed(); step++ {
+				i := rng.IntN(strands)
+				head, before, changed, page := own[i].Head(), heads[i], rng.Uint32N(count), sparsePage(rng)
+				heads[i][changed] = *page
+				own[i].Advance(Mark{}, pages.Changes{Count: count, Pages: map[uint32]*pages.Page{changed: page}})
+				if step%97 == 0 {
+					all.Go(func() { _, _ = own[i].Checkpoint() })
+				}
+				check(head, &before)
+				if old := parked[i]; old != nil {
+					check(old.Retain(), &shown[i])
+					old.Release()
+					old.ReleaseParked()
+				}
+				head.Park()
+				parked[i], shown[i] = head, before
+			}
+		})
+	}
+	all.Wait()
 }
