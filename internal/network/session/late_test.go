@@ -45,3 +45,21 @@ func TestAMachineThatIsBehindSendsNoEcho(t *testing.T) {
 		}
 	}
 }
+
+// A host's death must not fill the relays, just when the others need them most.
+func TestAQuorumResendsLittleToAPeerThatHasDied(t *testing.T) {
+	p := connect(1)
+	p.a.Quorum, p.b.Quorum = true, true
+	for i := range 1200 {
+		if i == 200 {
+			p.loss, p.a.packets = 1, 0
+		}
+		p.send(p.a, link.Message{Lane: link.Steady, Data: make([]byte, 400)})
+		p.run(10 * time.Millisecond)
+	}
+	if resent := p.a.TakeResent(); resent > 150_000 {
+		t.Errorf("%d bytes were resent in 10 s", resent)
+	} else {
+		t.Log(resent, "bytes were resent")
+	}
+}

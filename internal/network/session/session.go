@@ -51,6 +51,8 @@ const (
 	saltSize = 4
 	// maxPackets keeps one key within what RFC 9001, appendix B.1, allows AES-GCM for packets of this size.
 	maxPackets = 1 << 27
+	// pressFor is how long a quorum takes silence for a full queue.
+	pressFor = timing.MaxResendGap / 2
 )
 
 // Flags start every packet's plaintext.
@@ -233,6 +235,10 @@ func (s *Session) probe(now time.Time, c *sender) {
 	}
 	for _, lane := range channelLanes[c.channel] {
 		s.out[lane].resendOldest(c.spare)
+	}
+	// Some of a burst passes even a full queue. If none has, the peer has probably died, and more would only fill the relay.
+	if s.Silence(now) >= pressFor && !c.window.isLossy() {
+		c.spare = 1
 	}
 }
 
