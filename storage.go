@@ -280,7 +280,7 @@ func (s *Strand) recover(ctx context.Context, key ed25519.PrivateKey, o RecoverO
 		warning += fmt.Sprintf(" These members' devices did not answer, and may hold later commits: %s.", firstNames(r.Missed))
 	}
 	if len(r.Unlisted) > 0 {
-		warning += fmt.Sprintf(" No relay in reach had a list of members from these storage devices, so any that only they knew was not asked, and may hold later commits: %s.",
+		warning += fmt.Sprintf(" The lists of members from these storage devices are not complete, so one that only they knew may hold later commits: %s.",
 			strings.Join(convert(r.Unlisted, ids.Device.Short), ", "))
 	}
 	if len(r.PassedOver) > 0 {

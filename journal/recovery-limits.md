@@ -165,6 +165,28 @@ A refusal was weighed for the second. But every strand whose relays or voters ar
 - Lists are filed again amid the records by which hosts are found, so the last of those comes about twice as late.
 - `recover --from --remove THIEF` takes no copy from that device, but still reads its list. So a thief with an altered program could stop each try by listing fresh strangers. This is by reading.
 
+### A missing list refuses
+
+The warning came after the new history had begun, when it was too late to act on. So `recover` now stops until `--lost` names each storage device whose list is in doubt. That every strand with old relays or voters meets this was the reason against, and is now just its price.
+
+"Out of date" was four cases, of which three left evidence, or could be made to.
+
+| How a list came to be stale | Now |
+|---|---|
+| One relay missed a change, and the one that has it is down or wiped | All three must give the list. A majority would do only if the voter had waited for one |
+| A full relay refused a longer page, and kept the old | It drops the old one, so the list is missing |
+| It refused a new page, and the list seemed to end at the one before | The last page has a mark. That also gives a strand with no other copy a list, so that "none" differs from "unknown" |
+| No keeper heard from the voter after the admission, or all have gone back since | **Can't be seen** |
+
+One list is not asked for: a device's own, if it repeats `recover --from` with no commit since its own recovery, and the relays answer. A power cut can come before it has filed one. Missing a newcomer there takes a rollback of the only voter together with its relay.
+
+A newcomer that joins through a keeper shows that the voter was connected there, so the last case needs a LAN, a fourth relay, a voter that dies within a round trip, or rolled-back relays.
+
+**Why the last can't be closed.** Take that run, and one in which nobody joined and the voter was cut off or died at the same moment. The admin's disk and the relays' are the same in both. An idle newcomer sends nothing, and a former member could send whatever it might. So `recover` must go on in both, or refuse every recovery.
+The only other way is to prevent the first run, by having an admission wait for the keepers. That would stop joins on a LAN and at old or full relays, and would save no commit: those that the newcomer would have held are then on the lost voters alone. As it is, the newcomer at least saves them to a file. It was not built.
+
+**The thief's strangers.** Not reading the list of a device that `--remove` names would lose honest newcomers unasked, if it was the only voter. So it is read, and stops the recovery once. When `--lost` names any stranger, that list counts only for those whom `--trust` names, and the result says so.
+
 ## A thief who keeps the old majority running
 
 A member that has not yet followed opens the admin's link, and its voters answer that this admin has been removed. That is also what it hears when a former admin sends it a link while the true strand works, and [refusing that](consent.md#who-can-say-that-a-recovery-is-true) is what keeps its writes from that admin.

@@ -227,7 +227,9 @@ func TestAReturnDoesNotFollowARemovedAdminsRecovery(t *testing.T) {
 		}
 		eve.start()
 		eves := must(eve.Strand("s0"))
-		must(eves.Recover(ctx))
+		_, err := eves.Recover(ctx)
+		w.is(err, strandline.ErrNoQuorum) // the hosts' lists of copies are no longer hers to read
+		must(eves.Recover(ctx, holders[0].id, holders[1].id, holders[2].id))
 		w.is(eves.AddHost(ctx, spare.HostAddress()), nil)
 		for _, m := range holders {
 			m.start()

@@ -64,6 +64,9 @@ func (n relayed) Guard(secret [32]byte, mayReplace func([]byte) bool) {
 }
 
 func (n relayed) Publish(secret [32]byte, at []string, record []byte) {
+	if rendezvous.Gated(secret) == secret { // which devices without these relays read too
+		n.Network.Publish(secret, at, record)
+	}
 	for _, address := range at {
 		f := filing{address, secret, n.self}
 		n.mu.Lock()

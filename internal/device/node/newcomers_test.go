@@ -3,6 +3,7 @@ package node_test
 import (
 	"crypto/ed25519"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,10 +13,14 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/replication/backup"
 	"github.com/strandline/strandline/internal/strands/discovery"
+	"github.com/strandline/strandline/internal/strands/recovery"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // lastCommitBy has a device join and commit, and then loses the only voter. The count is then 2.
@@ -99,7 +104,16 @@ func TestARecoveryFindsAnIdleNewcomer(t *testing.T) {
 	}
 }
 
-func TestARecoverySaysThatNoRelayHadAList(t *testing.T) {
+// stopsForAList demands that a recovery changes nothing until the voter is given up.
+func (d *device) stopsForAList(voter *device) {
+	d.Helper()
+	_, err := d.strand().Recover(d.Context())
+	if !errors.Is(err, failure.NoQuorum) || !strings.Contains(err.Error(), "lacks the list") || !strings.Contains(err.Error(), "--lost "+voter.id.String()) {
+		d.Fatal("the recovery gave", err)
+	}
+}
+
+func TestARecoveryStopsIfAWipedRelayHasNoList(t *testing.T) {
 	for name, isWiped := range map[string]bool{"wiped": true, "whole": false} {
 		t.Run(name, func(t *testing.T) {
 			runWorld(t, 1, func(w *world) {
@@ -107,19 +121,40 @@ func TestARecoverySaysThatNoRelayHadAList(t *testing.T) {
 				admin := w.admit(voter, w.newNode(), "admin")
 				w.kill(admin)
 				w.lastCommitBy(w.newNode(), voter)
-				var want []ids.Device
 				if relay.kill(); isWiped {
 					w.must(os.Remove(filepath.Join(relay.dir, "marks")))
-					want = append(want, voter.id)
 				}
 				relay.revive()
-				w.restartWith(admin)
-				if recovery, err := admin.strand().Recover(w.Context()); err != nil || !slices.Equal(recovery.Unlisted, want) {
+				var lost []ids.Device
+				if w.restartWith(admin); isWiped {
+					admin.stopsForAList(voter)
+					lost = append(lost, voter.id)
+				}
+				if recovery, err := admin.strand().Recover(w.Context(), lost...); err != nil || !slices.Equal(recovery.Unlisted, lost) {
 					w.Errorf("the recovery gave %+v, %v", recovery, err)
 				}
 			})
 		})
 	}
+}
+
+func TestARecoveryStopsWhileTheOnlyRelayWithTheLatestListIsDown(t *testing.T) {
+	runWorld(t, 2, func(w *world) {
+		voter := w.foundWith(1)[0]
+		w.list(voter, w.relays[1], nil)
+		admin := w.admit(voter, w.newNode(), "admin")
+		time.Sleep(time.Minute)
+		w.kill(admin)
+		w.relays[0].kill()
+		newcomer := w.lastCommitBy(w.newNode(), voter)
+		w.relays[1].kill()
+		w.relays[0].revive()
+		w.restartWith(admin)
+		admin.stopsForAList(voter)
+		w.relays[1].revive()
+		time.Sleep(2 * time.Minute)
+		admin.recoversFrom(newcomer)
+	})
 }
 
 func TestARecoveryFindsADeviceThatHasReturnedSinceItsRemoval(t *testing.T) {
@@ -150,6 +185,45 @@ func TestARecoveryGoesOnWithoutANewcomerThatIsGivenUp(t *testing.T) {
 		w.must(admin.recoverTrustingNobody(newcomer.id))
 		admin.wantCount(strand.Fresh, 1)
 	})
+}
+
+// The second stranger stands for one that a thief would list afresh after each refusal.
+func TestAStorageDeviceThatIsBeingRemovedStopsARecoveryOnlyOnce(t *testing.T) {
+	for name, isTrusted := range map[string]bool{"the other is trusted": true, "it is not": false} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "backup")
+			runWorld(t, 1, func(w *world) {
+				voter := w.foundWith(1)[0]
+				admin := w.admit(voter, w.newNode(), "admin")
+				reading, err := admin.strand().ReadForBackup(w.Context(), strand.Fresh)
+				w.must(err)
+				w.must(backup.Save(w.Context(), path, func(to io.Writer) error { return admin.strand().WriteBackup(w.Context(), reading, to) }))
+				reading.Release()
+				w.kill(admin)
+				first := w.admit(voter, w.newNode(), "write")
+				second := w.lastCommitBy(w.newNode(), voter)
+				w.restartWith(admin)
+				file, err := backup.Open(w.Context(), path, admin.node.Pool(), level.Latest)
+				w.must(err)
+				defer file.Close()
+				thief, err := file.State.Roster.Find(voter.id.String())
+				w.must(err)
+				try := func(trusts bool, lost ...ids.Device) (strand.Recovery, error) {
+					return admin.strand().RecoverWith(w.Context(), strand.RecoverOptions{
+						Backup: &recovery.Backup{File: file, Remove: []roster.Target{thief}}, Lost: lost, Forfeit: lost,
+						Trusts: func(d ids.Device) bool { return trusts && d == second.id },
+					})
+				}
+				if _, err := try(false); !errors.Is(err, failure.Invalid) || !strings.Contains(err.Error(), "--lost "+second.id.String()) {
+					w.Fatal("the first try gave", err)
+				}
+				if result, err := try(isTrusted, first.id); err != nil || !isTrusted && !slices.Equal(result.Unlisted, []ids.Device{voter.id}) {
+					w.Fatalf("the second gave %+v, %v", result, err)
+				}
+				admin.wantCount(strand.Fresh, map[bool]int64{true: 2, false: 1}[isTrusted])
+			})
+		})
+	}
 }
 
 func TestASleepingNewcomerIsNamedAndSavesItsCommits(t *testing.T) {
@@ -219,7 +293,7 @@ func TestOnlyThoseWhoMayRecoverCanReadWhoHasCopies(t *testing.T) {
 		listed := func(by *device) int {
 			key := w.deviceKey(by)
 			time.Sleep(time.Second)
-			copies, err := discovery.ReadCopies(w.Context(), by.node.Network(), id, addressesOf(w.relays[0])[0], voter.id, key)
+			copies, _, err := discovery.ReadCopies(w.Context(), by.node.Network(), id, addressesOf(w.relays[0])[0], voter.id, key)
 			w.must(err)
 			return len(copies)
 		}

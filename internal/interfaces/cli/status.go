@@ -255,7 +255,7 @@ func (a *app) recoverCommand() *cobra.Command {
 	cmd.Flags().StringVar(&from, "from", "", "go on from a backup's `FILE`, unless a device in reach holds more")
 	cmd.Flags().StringArrayVar(&o.Remove, "remove", nil, "with --from: keep out `WHO`, a member or device removed since the backup; may be repeated")
 	cmd.Flags().BoolVar(&o.Overrule, "overrule", false, "with --from: give up the commits that the strand has made without the backup's")
-	cmd.Flags().StringArrayVar(&o.Lost, "lost", nil, "don't wait for `WHO`, a device that is gone for good; may be repeated")
+	cmd.Flags().StringArrayVar(&o.Lost, "lost", nil, "go on without `WHO`, a device that is gone for good, and without members that only it knew; may be repeated")
 	cmd.Flags().StringArrayVar(&o.Trust, "trust", nil, "take the copy of `WHO`, who has no storage and could have altered it; may be repeated")
 	cmd.Flags().StringVar(&o.RecoveryKey, "recovery-key", "", "act on an admin's `KEY`, on a device that is no admin's, or with --from on a new one; - reads it from standard input")
 	return cmd

@@ -73,6 +73,9 @@ func (b *Board) file(publisher ids.Device, from fairshare.Source, f Filing, now 
 	b.filed++
 	fresh := entry{publisher, from, f.Sealed, now.Add(Lifetime), b.filed}
 	if f.Tag.lasts() && len(f.Sealed) > 0 && !b.makeRoomToLast(f.Tag, &fresh) {
+		if isGated(f.Tag[:]) { // its reader couldn't tell that it is out of date
+			b.remove(f.Tag, func(e entry) bool { return e.publisher == publisher })
+		}
 		return false
 	}
 	b.remove(f.Tag, func(e entry) bool { return e.publisher == publisher })

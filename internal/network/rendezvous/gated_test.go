@@ -85,3 +85,17 @@ func TestAGatedRecordGoesOnlyToThoseWhomItNames(t *testing.T) {
 	board.Sweep(time.Now().Add(LastingLifetime / 2))
 	want("long after its publisher's leaving and the relay's restart", admin, content)
 }
+
+func TestAFullRelayKeepsNoGatedRecordThatItHasRefusedToReplace(t *testing.T) {
+	board, now, tag := new(Board), time.Now(), Tag([]byte(gatedPrefix+"0123456789"))
+	if !board.File(ids.Device{1}, 1, Filing{tag, []byte("old")}, now) {
+		t.Fatal("an empty relay has refused")
+	}
+	board.lasting.gated.used += board.lasting.gated.size
+	if board.File(ids.Device{1}, 1, Filing{tag, []byte("longer")}, now) {
+		t.Fatal("a full relay has taken more")
+	}
+	if found, _ := board.find([]Tag{tag}, now); len(found) > 0 {
+		t.Errorf("it still has %q", found[0].Sealed)
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/network/rendezvous"
 	"github.com/strandline/strandline/internal/sql/caps"
 )
@@ -21,7 +22,9 @@ import (
 
 const (
 	// copiesPerPage fill a record. The oldest come first, so a join changes only the last page.
-	copiesPerPage = rendezvous.MaxGated / (len(ids.Device{}) + binary.MaxVarintLen64)
+	copiesPerPage = (rendezvous.MaxGated - 1) / (len(ids.Device{}) + binary.MaxVarintLen64)
+	// endOfList follows the last copy, so that a list which is empty or has lost a page can be told from one that isn't there or whole.
+	endOfList = 0
 	// A gate names only so many keys, so each group of them has its own pages. These bound what a reader asks for.
 	maxGroups, maxPages = 16, 1 << 13
 )
@@ -42,7 +45,7 @@ func (c Copy) append(page []byte) []byte {
 	return binary.AppendUvarint(append(page, c.Device[:]...), number)
 }
 
-func decodeCopies(page []byte) (copies []Copy) {
+func decodeCopies(page []byte) (copies []Copy, isLast bool) {
 	for len(page) > len(ids.Device{}) {
 		number, size := binary.Uvarint(page[len(ids.Device{}):])
 		if size <= 0 {
@@ -50,7 +53,7 @@ func decodeCopies(page []byte) (copies []Copy) {
 		}
 		copies, page = append(copies, Copy{ids.Device(page), number >> 1, number&1 != 0}), page[len(ids.Device{})+size:]
 	}
-	return copies
+	return copies, bytes.Equal(page, []byte{endOfList})
 }
 
 func pageSecret(strand ids.Strand, group, page int) rendezvous.Secret {
@@ -58,18 +61,24 @@ func pageSecret(strand ids.Strand, group, page int) rendezvous.Secret {
 	return rendezvous.Gated(sha256.Sum256(binary.BigEndian.AppendUint16(b, uint16(page))))
 }
 
-// ReadCopies returns the list that a storage device has left at a relay, as far as it could be read.
+// KeepersOfCopies returns those of a strand's relays that have its lists.
+func KeepersOfCopies(strand ids.Strand, relays []string) []string {
+	return relayaddr.First(relays, LastResort(strand), keepers)
+}
+
+// ReadCopies returns the list that a storage device has left at a relay, as far as it could be read, and whether that was to its end.
 // The key is an admin's device's own, or a recovery key.
-func ReadCopies(ctx context.Context, n link.Network, strand ids.Strand, relay string, storage ids.Device, key ed25519.PrivateKey) (copies []Copy, _ error) {
+func ReadCopies(ctx context.Context, n link.Network, strand ids.Strand, relay string, storage ids.Device, key ed25519.PrivateKey) (copies []Copy, isWhole bool, _ error) {
 	for group := 0; group < maxGroups && copies == nil; group++ {
 		for page := 0; page < maxPages && len(copies) == page*copiesPerPage; page++ {
 			content, err := n.Read(ctx, pageSecret(strand, group, page), relay, storage, key)
-			if copies = append(copies, decodeCopies(content)...); err != nil {
-				return copies, err
+			listed, isLast := decodeCopies(content)
+			if copies = append(copies, listed...); isLast || err != nil {
+				return copies, isLast, err
 			}
 		}
 	}
-	return copies, nil
+	return copies, false, nil
 }
 
 // copyRecords returns this device's list.
@@ -104,10 +113,13 @@ func (p *Presence) copyRecords() map[[32]byte][]byte {
 		return a.Device.Compare(b.Device)
 	})
 	records, groups := map[[32]byte][]byte{}, slices.Collect(slices.Chunk(readers, rendezvous.MaxReaders))
-	for page, listed := range slices.Collect(slices.Chunk(copies[:min(len(copies), maxPages*copiesPerPage)], copiesPerPage)) {
-		content := make([]byte, 0, rendezvous.MaxGated)
+	for page := 0; page < maxPages && (page == 0 || len(copies) > 0); page++ {
+		content, listed := make([]byte, 0, rendezvous.MaxGated), copies[:min(len(copies), copiesPerPage)]
 		for _, c := range listed {
 			content = c.append(content)
+		}
+		if copies = copies[len(listed):]; len(copies) == 0 {
+			content = append(content, endOfList)
 		}
 		for group, named := range groups[:min(len(groups), maxGroups)] {
 			secret := pageSecret(p.Strand, group, page)

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
+	"maps"
 	"testing"
 	"time"
 
@@ -79,8 +80,34 @@ func TestEveryAdminReadsEveryCopyAndAJoinChangesOnePageForEach(t *testing.T) {
 		if n == admins {
 			want = 0
 		}
-		if copies, err := discovery.ReadCopies(t.Context(), g, strand, "", self, keyOf(n)); len(copies) != want || err != nil {
+		if copies, isWhole, err := discovery.ReadCopies(t.Context(), g, strand, "", self, keyOf(n)); len(copies) != want || isWhole != (want > 0) || err != nil {
 			t.Errorf("device %d reads %d, %v", n, len(copies), err)
+		}
+	}
+}
+
+func TestAListIsWholeOnlyIfItsEndIsThere(t *testing.T) {
+	for _, members := range []int{0, 14, 15, 16, 30} {
+		g, key := &gates{records: map[[32]byte][]byte{}}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+		r := new(roster.Roster)
+		r.Members.Put(roster.Member{ID: "admin", Caps: caps.Set{}.With(caps.Admin)})
+		r.Devices.Put(roster.Device{ID: ids.DeviceOf(key), Member: "admin", NoCopy: true})
+		r.Devices.Put(roster.Device{ID: self, Member: "admin", Storage: true})
+		for n := range members {
+			r.Devices.Put(roster.Device{ID: ids.Device{0xff, byte(n)}, Member: "another", Since: 1 << 62})
+		}
+		v := view(roster.Device{Storage: true}, address("a:1", 1))
+		v.Roster, v.Seated = r, true
+		discovery.New(discovery.Options{Strand: strand, Self: self, Network: g, Now: time.Now, Logger: slog.New(slog.DiscardHandler), Changed: func(link.Circle) {}}).Update(v)
+		if copies, isWhole, _ := discovery.ReadCopies(t.Context(), g, strand, "", self, key); len(copies) != members || !isWhole {
+			t.Errorf("of %d copies it reads %d, and whole is %v", members, len(copies), isWhole)
+		}
+		for secret, page := range maps.Clone(g.records) {
+			g.records[secret] = nil
+			if _, isWhole, _ := discovery.ReadCopies(t.Context(), g, strand, "", self, key); isWhole {
+				t.Errorf("a list of %d copies is whole without one of its pages", members)
+			}
+			g.records[secret] = page
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 const maxAttempts = 3
 
 // lookAgain returns the answers that show more than a survey did, and than the stranger's that has been checked since.
-// It also notes in the result the devices that may hold more than the draft.
+// It also notes in the result the devices that may hold more than the draft, and fails if there may be some that it can't name.
 func (s Survivor) lookAgain(ctx context.Context, draft *replica.Draft, surveyed []progress, checked progress, result *Result) (news []progress, err error) {
 	result.Missed, result.PassedOver = nil, nil
 	heard := map[ids.Device]bool{}
@@ -26,7 +26,6 @@ func (s Survivor) lookAgain(ctx context.Context, draft *replica.Draft, surveyed 
 	}
 	voters := s.voters()
 	s.rereadLists(ctx, voters)
-	result.Unlisted = s.unlisted(heard)
 	devices := s.holders(voters)
 	answers := make([]progress, len(devices)+1)
 	var reports map[ids.Device]report
@@ -67,5 +66,10 @@ func (s Survivor) lookAgain(ctx context.Context, draft *replica.Draft, surveyed 
 			news = append(news, a)
 		}
 	}
-	return news, nil
+	if len(news) > 0 {
+		return news, nil
+	}
+	var lacking []string
+	result.Unlisted, lacking = s.unlisted(heard)
+	return nil, s.checkListed(result.Unlisted, lacking)
 }

@@ -4,10 +4,13 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/strands/discovery"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -22,14 +25,24 @@ const maxListers = 128
 type lists struct {
 	mu     sync.Mutex
 	copies map[ids.Device]discovery.Copy
-	// read are the storage devices whose lists have been asked for, and found those of which some relay had one.
-	read, found map[ids.Device]bool
+	// read are the storage devices whose lists have been asked for.
+	read map[ids.Device]bool
+	// whole has each list that has been read to its end.
+	whole map[filing]bool
 	// silent are the relays that have given no answer, and are not waited for again until the last look.
 	silent map[string]bool
 }
 
+// filing is a storage device's list at a relay, which is named by its key.
+type filing struct{ storage, relay ids.Device }
+
+func filingAt(storage ids.Device, relay string) filing {
+	address, _ := relayaddr.ParseAddress(relay)
+	return filing{storage, address.Key}
+}
+
 func newLists() *lists {
-	return &lists{copies: map[ids.Device]discovery.Copy{}, read: map[ids.Device]bool{}, found: map[ids.Device]bool{}, silent: map[string]bool{}}
+	return &lists{copies: map[ids.Device]discovery.Copy{}, read: map[ids.Device]bool{}, whole: map[filing]bool{}, silent: map[string]bool{}}
 }
 
 // readLists reads those of the storage devices that are known by now, and of any that they name as having joined since.
@@ -42,9 +55,13 @@ func (s Survivor) readLists(ctx context.Context, voters []ids.Device) {
 		var reading task.Group
 		for _, relay := range slices.DeleteFunc(s.relays(), func(relay string) bool { return l.silent[relay] }) {
 			for _, storage := range unread {
+				isDoubted := s.hasSeenThrough(storage)
 				reading.Go(func() {
-					copies, err := discovery.ReadCopies(ctx, s.Network, s.Strand, relay, storage, key)
-					task.Locked(&l.mu, func() { l.note(relay, storage, copies, err) })
+					copies, isWhole, err := discovery.ReadCopies(ctx, s.Network, s.Strand, relay, storage, key)
+					if isDoubted {
+						copies = slices.DeleteFunc(copies, func(c discovery.Copy) bool { return !s.Trusts(c.Device) })
+					}
+					task.Locked(&l.mu, func() { l.note(relay, storage, copies, isWhole, err) })
 				})
 			}
 		}
@@ -63,25 +80,59 @@ func (s Survivor) rereadLists(ctx context.Context, voters []ids.Device) {
 	s.seek()
 }
 
-// unlisted returns the storage devices that may have admitted members of whom nothing tells. This device is one only
-// if it was the only voter, whose disk has then gone back.
-func (s Survivor) unlisted(heard map[ids.Device]bool) []ids.Device {
-	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(s.lists.read), ids.Device.Compare), func(d ids.Device) bool {
-		return s.lists.found[d] || heard[d] || d == s.Self && len(s.voters()) > 0
-	})
+// hasSeenThrough reports whether the admin is removing a storage device, and has given up some stranger. Its list may be a thief's,
+// who could stop each try with fresh ones. So from then on, only those count that the admin trusts.
+func (s Survivor) hasSeenThrough(storage ids.Device) bool {
+	r := s.state().Roster
+	isStranger := func(d ids.Device) bool { return !r.Admits(d) && !slices.Contains(s.voters(), d) }
+	return s.Backup.dismisses(r.Devices.Get(storage)) && slices.ContainsFunc(s.Forfeit, isStranger)
 }
 
-func (l *lists) note(relay string, storage ids.Device, copies []discovery.Copy, err error) {
-	l.silent[relay] = l.silent[relay] || err != nil
-	l.found[storage] = l.found[storage] || err == nil && len(copies) > 0
+// unlisted returns the storage devices that may have admitted members of whom nothing tells, and the relays that lack their lists.
+// Each relay that keeps lists must have it whole, since the others may have missed its last change.
+// This device is one only if it was the only voter, whose disk has then gone back.
+func (s Survivor) unlisted(heard map[ids.Device]bool) (storage []ids.Device, lacking []string) {
+	keepers := slices.Concat(discovery.KeepersOfCopies(s.Strand, s.state().Roster.Relays), discovery.KeepersOfCopies(s.Strand, s.Membership().GetRelays()))
+	// A recovery that a power cut has stopped before its first commit may be repeated, and has filed no list.
+	isUnbegun := s.state().Position == s.state().Council().GetOrigin() && !slices.ContainsFunc(keepers, func(relay string) bool { return s.lists.silent[relay] })
+	isCurrent := len(s.voters()) > 0 || s.Backup != nil && (s.Backup.Serving || isUnbegun)
+	for _, d := range s.listers(s.voters()) {
+		// The roster has whomever a device admitted before its removal.
+		if known := s.state().Roster.Devices.Get(d); heard[d] || d == s.Self && isCurrent || known.Removed && s.lists.copies[d].Since <= known.Since {
+			continue
+		}
+		missing := slices.DeleteFunc(slices.Clone(keepers), func(relay string) bool { return s.lists.whole[filingAt(d, relay)] })
+		if len(missing) > 0 || len(keepers) == 0 || s.hasSeenThrough(d) {
+			storage, lacking = append(storage, d), append(lacking, missing...)
+		}
+	}
+	return storage, slices.Compact(slices.Sorted(slices.Values(lacking)))
+}
+
+// checkListed fails unless the admin has given up whomever only the unlisted storage devices knew. With no relay, nobody could be told of them.
+func (s Survivor) checkListed(unlisted []ids.Device, lacking []string) error {
+	unlisted = slices.DeleteFunc(slices.Clone(unlisted), func(d ids.Device) bool { return slices.Contains(s.Lost, d) })
+	if len(unlisted) == 0 || len(lacking) == 0 {
+		return nil
+	}
+	names, flags := Name(s.state().Roster, unlisted)
+	return failure.New(failure.NoQuorum, "the strand was not recovered, since members may have joined that this device has never heard of, and may hold commits that nobody else does. "+
+		"It finds those by the lists that storage devices leave at the relays, and lacks the list of %s from %s. The relay may be down, full or wiped, "+
+		"either may be of an earlier release, or this device or its key may be an admin's no longer. Try again once the relay is back, or to give up what only unknown members hold, add %s", names, strings.Join(lacking, ", "), flags)
+}
+
+func (l *lists) note(relay string, storage ids.Device, copies []discovery.Copy, isWhole bool, err error) {
+	if l.silent[relay] = l.silent[relay] || err != nil; isWhole {
+		l.whole[filingAt(storage, relay)] = true
+	}
 	for _, c := range copies {
 		known := l.copies[c.Device]
 		l.copies[c.Device] = discovery.Copy{Device: c.Device, Since: max(c.Since, known.Since), Storage: c.Storage || known.Storage}
 	}
 }
 
-// unread returns the storage devices whose lists have yet to be read. This device's own may be later than its disk.
-func (s Survivor) unread(voters []ids.Device) []ids.Device {
+// listers returns the storage devices that are known by now, and this device, whose own list may be later than its disk.
+func (s Survivor) listers(voters []ids.Device) []ids.Device {
 	r, storage := s.state().Roster, append(slices.Clone(voters), s.Self)
 	for _, d := range r.Active(func(d roster.Device) bool { return d.Storage }) {
 		storage = append(storage, d.ID)
@@ -92,7 +143,12 @@ func (s Survivor) unread(voters []ids.Device) []ids.Device {
 		}
 	}
 	slices.SortFunc(storage, ids.Device.Compare)
-	storage = slices.DeleteFunc(slices.Compact(storage), func(d ids.Device) bool { return s.lists.read[d] })
+	return slices.Compact(storage)
+}
+
+// unread returns those whose lists have yet to be read.
+func (s Survivor) unread(voters []ids.Device) []ids.Device {
+	storage := slices.DeleteFunc(s.listers(voters), func(d ids.Device) bool { return s.lists.read[d] })
 	return storage[:min(len(storage), maxListers-len(s.lists.read))]
 }
 

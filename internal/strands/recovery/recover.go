@@ -31,7 +31,7 @@ type Result struct {
 	Unheard []ids.Device
 	// Missed describes the other devices that gave none, and of which the same is true.
 	Missed []string
-	// Unlisted are the silent storage devices of which no relay had a list of copies. A member that only they knew was not asked.
+	// Unlisted are the lost storage devices whose lists of copies were not all to be had. A member that only they knew may not have been asked.
 	Unlisted []ids.Device
 	// PassedOver describes the devices that answered from another history, where they may hold commits that this one lacks.
 	PassedOver []string

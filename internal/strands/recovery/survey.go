@@ -139,7 +139,7 @@ func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, 
 	if silent := slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return !a.silent }); len(silent) > 0 {
 		names, flags := s.name(silent)
 		return nil, failure.New(failure.NoQuorum, "the strand was not recovered, since a device that may still be running has not answered, or is damaged, and may hold "+
-			"commits that nobody else does: %s. Try again, or if it is gone for good, say that it is lost (%s)", names, flags)
+			"commits that nobody else does, or know of members who do: %s. Try again, or if it is gone for good, say that it is lost (%s)", names, flags)
 	}
 	// A backup may be so old that those with later copies know neither this device nor its key.
 	if unaware := slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return !a.refused || slices.Contains(s.Lost, a.device) }); s.Backup != nil && len(unaware) > 0 {
