@@ -87,10 +87,10 @@ func (j *job) longestWait(alone bool) time.Duration {
 	return timing.BurstWait
 }
 
-// expired is never true of a write whose bytes are being staged, which only its own run clears away.
+// expired is never true of a write whose bytes are being staged, which only its own run clears away, nor of an overhaul.
 func (j *job) expired(clockMs int64) bool {
 	deadline := j.submit.GetDeadlineMs()
-	return deadline != 0 && clockMs > deadline && (j.tried == nil || j.tried.stage == nil)
+	return deadline != 0 && clockMs > deadline && (j.tried == nil || j.tried.stage == nil && !j.tried.outgrown)
 }
 
 // waited doesn't count the time that a line has spent behind its own job on trial.

@@ -64,6 +64,9 @@ type batch struct {
 	// links, could get no answer until it had crossed them.
 	bulky bool
 
+	// paced says that it has a step of an overhaul, or of clearing up after one.
+	paced bool
+
 	// lastTried is its last program that had a trial. No other can be large.
 	lastTried *jobID
 	verdicts  map[ids.Device]*wire.Verdicts
@@ -133,7 +136,7 @@ func (b *batch) keepResults(position uint64, results []byte) {
 // full reports that nothing more may join. A removal ends its batch, so that it has an exact place.
 // A round's commits get their verdicts only at its end.
 func (b *batch) full(w *engine.Writer) bool {
-	return b.rosterNarrowed || b.leap != 0 || b.roundEnded || b.parcel != nil || b.bulky || b.count >= maxBatchVerdicts || time.Since(b.opened) > maxBatchAge ||
+	return b.rosterNarrowed || b.leap != 0 || b.roundEnded || b.parcel != nil || b.bulky || b.paced || b.count >= maxBatchVerdicts || time.Since(b.opened) > maxBatchAge ||
 		w.Dirty() >= min(maxBatchPages, bulkyPages+pagesPerVerdict*max(b.count, int(b.commits))) || b.answerBytes > maxKeptResults
 }
 
@@ -170,6 +173,7 @@ func (h *head) cut() error {
 	h.open = nil
 	h.batching.Store(false)
 	h.closeIndexBuilds(h.isGone)
+	h.endOverhaulIfGone()
 	if err := h.signTenure(); err != nil {
 		return err
 	}
@@ -192,7 +196,7 @@ func (h *head) cut() error {
 	if b.rosterChanged && h.RosterAhead != nil {
 		h.RosterAhead(h.roster)
 	}
-	small := len(b.changes.Pages) <= maxPagesProposedInPlace
+	small := len(b.changes.Pages) <= maxPagesProposedInPlace && !b.paced
 	if h.flights.takeOff(b, small && !h.heavy) {
 		h.propose(b)
 	} else {
@@ -215,7 +219,7 @@ func (h *head) proposeCuts() {
 	if b == nil {
 		return
 	}
-	if len(b.changes.Pages) > maxBatchPages {
+	if len(b.changes.Pages) > maxBatchPages || b.paced {
 		h.proposer.Detach()
 	}
 	h.propose(b)

@@ -81,6 +81,12 @@ func (l *soleLeader) found(n int, schema string) *Sequencer {
 		KeepLog: func(*replica.State) (bool, uint64) { return false, 0 }, Unpin: func(uint64) {}, Changed: func() {},
 	})
 	l.check(err)
+	l.tb.Cleanup(func() { l.check(o.Replica.Close()) })
+	return l.lead(o)
+}
+
+// lead begins a tenure.
+func (l *soleLeader) lead(o Options) *Sequencer {
 	var s *Sequencer
 	last := o.Replica.State().Index
 	o.Propose = func(data []byte) (uint64, error) {
@@ -93,7 +99,7 @@ func (l *soleLeader) found(n int, schema string) *Sequencer {
 		return last, nil
 	}
 	s = New(o)
-	l.tb.Cleanup(func() { s.Stop(); s.Wait(); l.check(o.Replica.Close()) })
+	l.tb.Cleanup(func() { s.Stop(); s.Wait() })
 	return s
 }
 

@@ -75,6 +75,8 @@ type head struct {
 	// building are the jobs that have an index build.
 	building []*job
 	claims   []claim
+	overhaul *overhaul
+	clearing clearing
 	proposer *loop.Task
 	proposals
 	// turnSpoiled is [contention.Rounds.Spoiled], for use without the lock.
@@ -113,6 +115,10 @@ func openHead(s *Sequencer) (*head, error) {
 func (h *head) close() {
 	h.proposer.Close()
 	h.closeIndexBuilds(func(*job) bool { return true })
+	if h.overhaul != nil {
+		h.endOverhaul()
+		h.workers.Wait()
+	}
 	h.writer.Close()
 	h.pages.release()
 }
@@ -414,6 +420,9 @@ func (h *head) runProgram(j *job, env programs.Env) (*wire.Verdict, error) {
 	if err := h.sweep(j, sweepPages); err != nil {
 		return nil, err
 	}
+	if h.yieldsToOverhaul(j) {
+		return nil, errNoVerdict
+	}
 	if j.tried != nil {
 		return h.runTried(j, env)
 	}
@@ -425,6 +434,9 @@ func (h *head) runProgram(j *job, env programs.Env) (*wire.Verdict, error) {
 // voter leads, unless there is none: the programs that need other pages can then still run.
 func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) {
 	switch {
+	case o.Fenced:
+		h.turnAway(j)
+		return nil, errNoVerdict
 	case failure.IsShortage(o.Err):
 		h.refuse(o.Err, j)
 	case store.MayPass(o.Err) && len(council.Devices(h.Replica.State().Council())) == 1:

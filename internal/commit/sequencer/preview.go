@@ -55,14 +55,17 @@ func MemoryPages(bytes int64) uint32 {
 }
 
 // preview runs a program's trial, within this machine's memory.
-func (s *Sequencer) preview(ctx context.Context, base engine.Base, env programs.Env, j *job) (pages.Changes, engine.Outcome) {
+func (s *Sequencer) preview(ctx context.Context, base engine.Base, env programs.Env, j *job, mayOverhaul bool) (pages.Changes, engine.Outcome) {
 	memory, budget := int(cmp.Or(MemoryPages(s.Memory), math.MaxInt32)), j.budget()
 	budget.MaxDirtyPages, budget.Claim = min(budget.MaxDirtyPages, memory/trialCopies), j.tried.memory
+	if mayOverhaul && budget.Indexes == nil { // a build of indexes lets their tables be written meanwhile, which an overhaul doesn't
+		budget.MaxDirtyPages = min(budget.MaxDirtyPages, cmp.Or(s.OverhaulFrom, overhaulFrom))
+	}
 	changes, outcome := s.Pool.Preview(ctx, base, env, j.program(), budget)
 	needed := len(changes.Pages) + (filledCopies-1)*filledPages(changes)
 	j.tried.memoryPages, j.tried.slowErasures = uint32(needed), outcome.SlowErasures
 	if outcome.OutOfDirtyPages && budget.MaxDirtyPages < MaxDirtyPages || needed > memory {
-		return pages.Changes{}, engine.Outcome{Err: ErrShortOfMemory}
+		return pages.Changes{}, engine.Outcome{Err: ErrShortOfMemory, OutOfDirtyPages: true}
 	}
 	changes.Pack() // as its batch will be
 	return changes, outcome

@@ -93,6 +93,8 @@ type line struct {
 	resumed time.Duration
 	// ofOutboxes says that the jobs are queued writes.
 	ofOutboxes bool
+	// aside says that it is one job's, and no member's.
+	aside bool
 }
 
 // queue serves members in turn, by cost.

@@ -212,13 +212,7 @@ func (h *head) yieldsToRestore(j *job) bool {
 	case h.roster.Devices.Get(j.from).Member == h.roster.Devices.Get(s.admin).Member:
 		h.refuse(errRestoring, j)
 	default:
-		h.holdDuring(j, func() {
-			select {
-			case <-s.ended:
-			case <-time.After(time.Until(s.waitUntil)):
-			case <-h.ctx.Done():
-			}
-		})
+		h.holdUntil(j, s.ended, time.Until(s.waitUntil))
 	}
 	return true
 }

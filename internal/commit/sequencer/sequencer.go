@@ -71,6 +71,9 @@ type Options struct {
 	Room, Disks, Transients, Credits, Unasked Room
 	// Memory is how many bytes the process may have, or 0 if that is not known.
 	Memory int64
+	// Temp takes the pages of an overhaul. OverhaulFrom, unless 0, is for tests: how many a program must change to become one.
+	Temp         engine.TempSpace
+	OverhaulFrom int
 	// Oversized outlives the tenure.
 	Oversized *Oversized
 	Seated    func(ids.Device) bool

@@ -3,7 +3,6 @@ package sequencer
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/disk/pages"
@@ -101,15 +100,7 @@ func (h *head) stageChunk(st *stage) (bool, error) {
 		return false, err
 	}
 	st.nextRow++
-	landed, began := h.open.whenLanded(), time.Now()
-	h.holdDuring(st.job, func() {
-		select {
-		case <-landed:
-			st.committed(time.Since(began))
-			h.Replica.Lighten()
-		case <-h.ctx.Done():
-		}
-	})
+	h.holdUntilLanded(st.job, &st.pacer)
 	return true, nil
 }
 

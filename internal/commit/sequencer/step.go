@@ -174,6 +174,7 @@ func (s *Sequencer) releaseCores() {
 // pause gives up what the strand can do without, and has the task run again within a time unless the strand is idle.
 func (h *head) pause(wait time.Duration) error {
 	h.closeIndexBuilds(h.isGone)
+	h.endOverhaulIfGone()
 	h.settleClaims()
 	if h.warming.Swap(false) && !h.writer.Warm() {
 		if err := h.loadSchema(); err != nil {

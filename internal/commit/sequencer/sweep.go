@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -26,7 +27,7 @@ func (h *head) sweep(running *job, maxPages int) error {
 	if err := h.scrub(0); err != nil {
 		return err
 	}
-	if err := h.sweepKeys(); err != nil {
+	if err := cmp.Or(h.sweepKeys(), h.clearParked()); err != nil {
 		return err
 	}
 	for h.unswept = true; h.unswept && h.writer.Dirty() < maxPages; {
@@ -43,7 +44,7 @@ func (h *head) sweep(running *job, maxPages int) error {
 }
 
 func (h *head) hasUpkeep() bool {
-	return h.unswept || !h.memory.scrub.resting() || !h.memory.keySweep.resting()
+	return h.unswept || !h.memory.scrub.resting() || !h.memory.keySweep.resting() || h.mayClearParked()
 }
 
 // resumeSweep takes an unfinished sweep a step further between batches, and reports whether there was one.
@@ -74,10 +75,10 @@ func (h *head) sweepForJoiner(j *job) error {
 // errSweepFirst undoes a join that would succeed, since nobody else may set a sweep off.
 var errSweepFirst = errors.New("the join must wait for a sweep")
 
-// hasMuchToSweepFor reports whether a job is a join whose sweep might not fit in its batch's record.
+// hasMuchToSweepFor reports whether a job is a join whose sweep might not fit in one batch, or in its record.
 func (h *head) hasMuchToSweepFor(j *job) (bool, error) {
-	if !h.open.recorded || !roster.IsRedeem(j.tx.GetOp()) {
-		return false, nil
+	if isJoin := roster.IsRedeem(j.tx.GetOp()); !isJoin || !h.open.recorded || h.hasParked() {
+		return isJoin && h.hasParked(), nil
 	}
 	err := h.countResults()
 	return h.large.bytes > sweepPages*pages.Size && !h.large.oldestAt.After(h.open.now.Add(-awaitedFor)), err

@@ -54,6 +54,8 @@ type trial struct {
 	noRoom, noKeptResults bool
 	// tooWide says that they have none for the pages that it changes.
 	tooWide bool
+	// outgrown says that it is too large for memory or for one entry, and may be an overhaul.
+	outgrown bool
 	// bulky says that it is too large to go in its own entry unnoticed, and can't be staged.
 	bulky bool
 	// adds is how many more pages it leaves in use.
@@ -70,6 +72,18 @@ type trial struct {
 	snapshot *store.Snapshot
 	// slowErasures has the second run merge a search index at once, if the trial came to that.
 	slowErasures engine.SlowErasures
+}
+
+// note takes what has kept a run from committing.
+func (t *trial) note(o engine.Outcome) {
+	switch {
+	case o.OutOfMemory:
+		t.memoryTaken = true
+	case failure.IsShortage(o.Err):
+		t.shortage = o.Err
+	case isVerdict(o.Err):
+		t.failure, t.results = o.Err, o.Results
+	}
 }
 
 // mayNowBeAllowed reports whether a trial was refused on capabilities that have changed in the state on which it ran.
@@ -159,17 +173,19 @@ func (s *Sequencer) try(ctx context.Context, j *job, env programs.Env, inline in
 	result := j.tried
 	env.Position, result.position = committed.Position, committed.Position
 	env.Now = task.Later(env.Now, s.Time()) // or rows that were committed during the wait would be from its future
-	changes, outcome := s.preview(ctx, committed.Base(), env, j)
+	mayOverhaul := engine.MayOverhaul(committed, env, j.program())
+	changes, outcome := s.preview(ctx, committed.Base(), env, j, mayOverhaul)
 	if outcome.Err != nil && ctx.Err() != nil {
 		return false
 	}
-	if result.memoryTaken = outcome.OutOfMemory; result.memoryTaken {
+	if result.outgrown = mayOverhaul && outcome.OutOfDirtyPages; result.outgrown {
 		return true
 	}
-	if failure.IsShortage(outcome.Err) {
-		result.shortage = outcome.Err
-	} else if isVerdict(outcome.Err) && !result.mayNowBeAllowed(outcome.Err, committed.Roster, j.from) {
-		result.failure, result.results = outcome.Err, outcome.Results
+	if result.note(outcome); result.memoryTaken {
+		return true
+	}
+	if result.mayNowBeAllowed(outcome.Err, committed.Roster, j.from) {
+		result.failure, result.results = nil, nil
 	}
 	if !outcome.Wrote {
 		changes = pages.Changes{Count: committed.Count()}
@@ -182,7 +198,7 @@ func (s *Sequencer) try(ctx context.Context, j *job, env programs.Env, inline in
 	record := recordBytes(committed, changes)
 	blocks, err := pages.Blocks(committed, changes) // which empties them
 	if errors.Is(err, pages.ErrTooLarge) || record+totalBytes(blocks) > pages.MaxDelta {
-		result.failure, result.noRoom = errOversized, false
+		result.failure, result.noRoom, result.outgrown = errOversized, false, mayOverhaul
 		return true
 	}
 	if result.tooWide = !result.noRoom && s.tooWide(result, filled, record+totalBytes(blocks)); result.tooWide {
@@ -230,6 +246,8 @@ func (h *head) runTried(j *job, env programs.Env) (*wire.Verdict, error) {
 	switch tried := j.tried; {
 	case h.yieldsToRestore(j):
 		return nil, errNoVerdict
+	case tried.outgrown:
+		return h.runOverhaul(j, env)
 	case tried.memoryTaken: // which passes, so the lead stays
 		h.refuse(ration.ErrBusy, j)
 		return nil, errNoVerdict

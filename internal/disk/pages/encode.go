@@ -61,7 +61,7 @@ func (x *Encoder) Encode(base Source, sum Checksum, c Changes) (delta []byte, af
 func (*Encoder) EncodeWith(parcel *Parcel, base Source, sum Checksum, c Changes) (delta []byte, after Checksum, err error) {
 	e := encodings.Get().(*encoding)
 	defer e.recycle()
-	e.parcel, e.matcher.byCells = parcel, parcel == nil && len(c.Pages) <= maxNodes
+	e.parcel, e.matcher.byCells = parcel, parcel == nil && len(c.Pages) <= maxNodes && c.Sources == nil
 
 	if after, err = e.list(base, sum, c); err != nil {
 		return nil, 0, err
@@ -119,6 +119,12 @@ func (e *encoding) list(base Source, sum Checksum, c Changes) (Checksum, error) 
 	}
 	m := &e.matcher
 	m.old = append(m.old, e.parcel.pages()...)
+	m.sources = m.sources[:0]
+	for _, n := range c.Sources {
+		if i, listed := slices.BinarySearch(e.numbers, n); listed {
+			m.sources = append(m.sources, i)
+		}
+	}
 	m.prepare(e.fresh)
 	list := binary.AppendUvarint(binary.AppendUvarint(e.body.open, uint64(c.Count)), uint64(len(e.numbers)))
 	e.body.hasNodes = slices.Contains(m.isNode, true)
@@ -144,12 +150,15 @@ func (e *encoding) collect(base Source, sum Checksum, c Changes) (Checksum, erro
 		return 0, err
 	}
 	old := slices.Grow(e.matcher.old, len(written))[:len(written)]
+	isSource := func(n uint32) bool { return c.Sources != nil && n < base.Count() && c.Pages[n] == nil }
 	e.shares = divide(e.shares, len(written))
 	err = eachShare(e.shares, func(s *share) {
 		for i := s.from; i < s.to && s.err == nil; i++ {
 			n, held := written[i], len(s.read)
 			page := cmp.Or(c.Pages[n], &zero)
-			if old[i], s.err = s.read.load(base, n); s.err != nil || old[i] != &zero && *old[i] == *page {
+			if old[i], s.err = s.read.load(base, n); isSource(n) {
+				continue
+			} else if s.err != nil || old[i] != &zero && *old[i] == *page {
 				old[i] = nil
 			} else if s.sum = s.sum.replace(n, old[i], page); e.parcel.holdsFrame(n) {
 				old[i] = &zero
@@ -163,7 +172,11 @@ func (e *encoding) collect(base Source, sum Checksum, c Changes) (Checksum, erro
 	e.numbers, e.matcher.old = written[:0], old[:0]
 	for i, n := range written {
 		if old[i] != nil {
-			e.numbers, e.matcher.old, e.fresh = append(e.numbers, n), append(e.matcher.old, old[i]), append(e.fresh, cmp.Or(c.Pages[n], &zero))
+			page := cmp.Or(c.Pages[n], &zero)
+			if isSource(n) {
+				page = old[i]
+			}
+			e.numbers, e.matcher.old, e.fresh = append(e.numbers, n), append(e.matcher.old, old[i]), append(e.fresh, page)
 		}
 	}
 	if clear(old[len(e.numbers):]); err == nil && len(e.numbers) > MaxChanged {
@@ -201,7 +214,13 @@ func writtenPages(dst []uint32, count uint32, c Changes) ([]uint32, error) {
 			dst = append(dst, n)
 		}
 	}
+	for _, n := range c.Sources {
+		if n < min(count, c.Count) && c.Pages[n] == nil {
+			dst = append(dst, n)
+		}
+	}
 	slices.Sort(dst)
+	dst = slices.Compact(dst)
 	for n := count; n < c.Count; n++ {
 		dst = append(dst, n)
 	}

@@ -32,11 +32,13 @@ var pointerShifts = [...]int{-2, -4, -6, -8, 2}
 // matcher spells pages as literals and copies from old pages. Most pages were edited in place, and are matched against
 // their own old version alone. Only the few that were rewritten pay for a hash index.
 type matcher struct {
-	old   oldPages
-	index []uint32 // hash of a window → its address
-	shift uint     // turns a 64-bit hash into a position in index
-	edits []byte   // the spellings of edited pages, end to end
-	ends  []int    // where each page's spelling ends in edits; rewritten pages have none
+	old oldPages
+	// sources are the places in old of [Changes.Sources].
+	sources []int
+	index   []uint32 // hash of a window → its address
+	shift   uint     // turns a 64-bit hash into a position in index
+	edits   []byte   // the spellings of edited pages, end to end
+	ends    []int    // where each page's spelling ends in edits; rewritten pages have none
 	// follows is the address after the last long copy. Bytes that have moved in bulk go on from about there.
 	follows int
 	// growth is how far the page that is being spelled has pushed its bytes into the zeros at its end.
@@ -71,7 +73,7 @@ func (m *matcher) prepare(fresh []*Page) {
 		m.ends = append(m.ends, len(m.edits))
 	}
 	if len(rewritten) > 0 {
-		rewritten = m.withEmptied(rewritten, fresh)
+		rewritten = append(m.withEmptied(rewritten, fresh), m.sources...)
 		for i := len(fresh); i < len(m.old); i++ { // a parcel's pages
 			rewritten = append(rewritten, i)
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/replication/quota"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -156,6 +157,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 	q := sequencer.New(sequencer.Options{
 		Strand: v.ID, Level: v.Device.Level, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores, Memory: v.shared.Memory, Intake: &v.shared.intake,
 		Self:        v.Device.Self,
+		Temp:        engine.TempSpace{Dir: v.Device.Pool.TempDir(), Room: v.Device.Disk.SpareForTemp},
 		Waits:       v.shared.Waits,
 		Panicked:    v.Panicked,
 		Propose:     func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
@@ -185,11 +187,20 @@ func (v *voter) Lead(t consensus.Tenure) {
 	})
 	q.Resume(carried)
 	v.sequencer.Store(q)
-	if v.Replica.State().Roster.Level < v.Device.Level {
-		q.Warm() // which raises the level
+	if v.Replica.State().Roster.Level < v.Device.Level || v.hasParkedPages() {
+		q.Warm() // which raises the level, and clears them
 	}
 	v.Device.Metrics.Tenures.Inc()
 	v.Go(v.answerAskers)
+}
+
+func (v *voter) hasParkedPages() bool {
+	head, err := v.Replica.Head()
+	if err != nil {
+		return false
+	}
+	defer head.Release()
+	return engine.ProgressOf(head) != (engine.Progress{})
 }
 
 func (v *voter) backedUp() bool {

@@ -14,22 +14,26 @@ import (
 // The first byte of a b-tree page gives its kind.
 const interiorIndex, interiorTable, leafIndex, leafTable = 2, 5, 10, 13
 
+// fileHeader is how many bytes come before that of the first page.
+const fileHeader = 100
+
 // maxTableLocal is the largest row that fits in a leaf.
 const maxTableLocal = pages.Size - 35
 
 var errMalformedTree = errors.New("a table is malformed")
 
-// cell is the start of a record, and the page on which it goes on, or 0.
+// cell is the start of a record, and the page on which the rest of its bytes begin, or 0.
 type cell struct {
 	local    []byte
 	overflow uint32
+	rest     int
 }
 
 // contentsOf returns a b-tree page's children and records.
 func contentsOf(page *pages.Page) (children []uint32, cells []cell) {
-	walkPage(page, func(at int) { children = append(children, binary.BigEndian.Uint32(page[at:])) }, func(start, end int, goesOn bool) {
-		c := cell{local: page[start:end]}
-		if goesOn {
+	walkPage(page, func(at int) { children = append(children, binary.BigEndian.Uint32(page[at:])) }, func(start, end, rest int) {
+		c := cell{local: page[start:end], rest: rest}
+		if rest > 0 {
 			c.overflow = binary.BigEndian.Uint32(page[end:])
 		}
 		cells = append(cells, c)
@@ -37,19 +41,23 @@ func contentsOf(page *pages.Page) (children []uint32, cells []cell) {
 	return children, cells
 }
 
-// walkPage gives the offset of each child's number, and the bounds of each record. If one goes on, a page's number follows it.
-func walkPage(page *pages.Page, child func(at int), record func(start, end int, goesOn bool)) {
+// walkPage gives the offset of each child's number, and the bounds of each record. If it has more bytes, a page's number follows it.
+func walkPage(page *pages.Page, child func(at int), record func(start, end, rest int)) {
 	const minLocal = (pages.Size-12)*32/255 - 23
 	short := func(at int) int { return int(binary.BigEndian.Uint16(page[at:])) }
-	kind, header, maxLocal := page[0], 8, (pages.Size-12)*64/255-23
+	start := 0
+	if page[0] == sqliteMagic[0] {
+		start = fileHeader
+	}
+	kind, header, maxLocal := page[start], start+8, (pages.Size-12)*64/255-23
 	interior := kind == interiorIndex || kind == interiorTable
 	if interior {
 		child(header)
-		header = 12
+		header += 4
 	} else if kind == leafTable {
 		maxLocal = maxTableLocal
 	}
-	for i := range short(3) {
+	for i := range short(start + 3) {
 		at := short(header + 2*i)
 		if interior {
 			child(at)
@@ -66,14 +74,14 @@ func walkPage(page *pages.Page, child func(at int), record func(start, end int, 
 			at++
 		}
 		if size <= maxLocal {
-			record(at, at+size, false)
+			record(at, at+size, 0)
 			continue
 		}
 		local := minLocal + (size-minLocal)%(pages.Size-4)
 		if local > maxLocal {
 			local = minLocal
 		}
-		record(at, at+local, true)
+		record(at, at+local, size-local)
 	}
 }
 

@@ -54,6 +54,8 @@ type Budget struct {
 	Claim *ration.Claim
 	// SlowErasures, from an earlier Outcome of the program, spares it the runs that were stopped then.
 	SlowErasures SlowErasures
+
+	fence *fence // the Writer's
 }
 
 // Outcome is the verdict on one program.
@@ -72,6 +74,8 @@ type Outcome struct {
 	OutOfTime bool
 	// OutOfPages reports that Err is too_large because of the budget's MaxPages or MaxDirtyPages, and OutOfDirtyPages that it was the second.
 	OutOfPages, OutOfDirtyPages bool
+	// Fenced reports that Err is no verdict, since the program would change what an [Overhaul] uses.
+	Fenced bool
 	// OutOfMemory reports that Err is [ration.ErrBusy].
 	OutOfMemory bool
 	// OutOfResults reports that Err is too_large because of the size of the results.

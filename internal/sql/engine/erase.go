@@ -22,7 +22,6 @@ import (
 //
 // Any other page is left alone. It starts with zeros or with a page number, whose first byte is 0 within a strand's size.
 func clearUnused(n uint32, page *pages.Page) {
-	const fileHeader = 100
 	field := func(at int) int { return int(binary.BigEndian.Uint16(page[at:])) }
 	header, size := 0, 8
 	if n == 0 {

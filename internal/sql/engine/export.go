@@ -25,6 +25,10 @@ func Export(ctx context.Context, src pages.Source, path string) error {
 
 // ExportAt is [Export] for a state that has a mark.
 func ExportAt(ctx context.Context, src pages.Source, mark Mark, path string) error {
+	src, err := withoutParked(src)
+	if err != nil {
+		return err
+	}
 	return export(ctx, mark, path, func(file io.Writer) error { return WritePages(ctx, src, file) })
 }
 

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -27,6 +28,9 @@ type file struct {
 	// first is the base's page 0, which SQLite reads in pieces before each transaction.
 	first pages.Page
 	ahead readAhead
+
+	// overhaul, if set, takes the written pages.
+	overhaul *Overhaul
 
 	// observer, if set, is shown each page that SQLite reads.
 	observer *schemaPages
@@ -119,6 +123,12 @@ func (f *file) ReadAt(p []byte, off int64) (int, error) {
 	page := f.written[n]
 	switch {
 	case page != nil:
+	case f.overhaul != nil && f.overhaul.spill.Has(n):
+		page = pages.New()
+		defer pages.Recycle(page)
+		if f.err = cmp.Or(f.err, f.overhaul.spill.Read(n, page)); f.err != nil {
+			return 0, sqlite3.IOERR_READ
+		}
 	case n == 0:
 		page = &f.first
 	case n >= f.base.Count():
@@ -165,6 +175,12 @@ func (f *file) WriteAt(p []byte, off int64) (int, error) {
 	}
 	if n >= f.count {
 		f.count, f.moved = n+1, f.moved+1
+	}
+	if f.overhaul != nil {
+		if err := f.overhaul.write(n, p); err != nil {
+			return 0, f.refuse(err)
+		}
+		return len(p), nil
 	}
 	if page == nil || page == pages.Blank {
 		if *(*pages.Page)(p) == *pages.Blank {

@@ -53,9 +53,15 @@ func (c *conn) keysOf(table string) (keys []foreignKey, _ error) {
 
 const selectChildren = `SELECT name FROM main.sqlite_schema WHERE type = 'table' AND rootpage > 0 AND sql LIKE '%references%'`
 
+// children lists the tables whose keys may need checking.
+func (c *conn) children() ([][]any, error) {
+	tables, err := c.query(selectChildren)
+	return slices.DeleteFunc(tables, func(row []any) bool { return slices.Contains(c.spared, caps.Fold(text(row[0]))) }), err
+}
+
 // brokenKeys lists the foreign keys that a row may break, and gives the reason for refusing each.
 func (c *conn) brokenKeys() (keys []foreignKey, reasons []error, err error) {
-	tables, err := c.query(selectChildren)
+	tables, err := c.children()
 	if err != nil {
 		return nil, nil, err
 	}
@@ -244,8 +250,9 @@ func (o oldOrphans) cover(key foreignKey, siblings []foreignKey, value string, r
 
 // verifyForeignKeys checks every row, after a transaction in which SQLite didn't.
 func (c *conn) verifyForeignKeys() error {
-	children, err := c.query(selectChildren)
-	if err != nil {
+	sparing := c.spareChildren()
+	children, err := c.children()
+	if err = cmp.Or(sparing, err); err != nil {
 		return err
 	}
 	for _, child := range children {

@@ -48,8 +48,8 @@ func (c *conn) liftTree(root uint32) (tree looseTree, _ error) {
 		case i >= int(c.file.count), !overflows[i] && page[0] != interiorIndex && page[0] != leafIndex:
 			return tree, errMalformedTree
 		case !overflows[i]:
-			walkPage(page, func(at int) { follow(page[at:], false) }, func(_, end int, goesOn bool) {
-				if goesOn {
+			walkPage(page, func(at int) { follow(page[at:], false) }, func(_, end, rest int) {
+				if rest > 0 {
 					follow(page[end:], true)
 				}
 			})

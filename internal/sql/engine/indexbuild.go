@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -74,10 +73,16 @@ func (w *Writer) BeginIndexBuild(program []byte) (*IndexBuild, error) {
 	return b, nil
 }
 
-// hasPlainFormat reports whether text is UTF-8, and pages have no reserved bytes and no map of their parents.
+// hasPlainFormat reports whether text is UTF-8, and pages are plain.
 func hasPlainFormat(first *pages.Page) bool {
-	const reserved, autoVacuum, encoding = 20, 52, 56
-	return first[reserved] == 0 && binary.BigEndian.Uint32(first[autoVacuum:]) == 0 && binary.BigEndian.Uint32(first[encoding:]) == 1
+	const encoding = 56
+	return hasPlainPages(first) && word(first, encoding) == 1
+}
+
+// hasPlainPages reports whether pages have no reserved bytes and no map of their parents.
+func hasPlainPages(first *pages.Page) bool {
+	const reserved, autoVacuum = 20, 52
+	return first[reserved] == 0 && word(first, autoVacuum) == 0
 }
 
 // tablesIndexedBy returns none if the program could replace a table or its rows without SQLite reporting each.

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"encoding/binary"
 
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -17,19 +16,25 @@ func (p *Pool) Preview(ctx context.Context, base Base, env programs.Env, program
 }
 
 // FreePages returns how many of a database's pages hold nothing. If it can't be read, it has none.
-func FreePages(src pages.Source) uint32 {
+func FreePages(src pages.Source) (free uint32) {
+	inHeader(src, func(first *pages.Page) { free = word(first, freeCount) - progressIn(first).Parked })
+	return free
+}
+
+// inHeader shows look the first page, unless that can't be read.
+func inHeader(src pages.Source, look func(first *pages.Page)) {
 	if src.Count() == 0 {
-		return 0
+		return
 	}
 	first := pages.Borrow(src, 0)
 	if first == nil {
 		first = pages.New()
 		defer pages.Recycle(first)
 		if src.Read(0, first) != nil {
-			return 0
+			return
 		}
 	}
-	return binary.BigEndian.Uint32(first[36:])
+	look(first)
 }
 
 // UsedBytes is a database's size without its free pages, which hold zeros and so take no disk.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -24,18 +25,24 @@ func (p *Pool) Public(ctx context.Context, base Base) (pages.Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	public := &publicPages{Source: base.Pages}
+	var roots []uint32
 	for _, o := range objects {
-		if root, _ := o[1].(int64); sqltext.HasPrefix(text(o[0]), sqltext.PrivatePrefix) {
-			public.roots = append(public.roots, uint32(root))
-			if err := public.freeBelow(ctx, uint32(root)); err != nil {
-				return nil, err
-			}
+		if sqltext.HasPrefix(text(o[0]), sqltext.PrivatePrefix) {
+			roots = append(roots, uint32(integer(o[1])))
 		}
+	}
+	return withEmptyTrees(ctx, base.Pages, roots)
+}
+
+func withEmptyTrees(ctx context.Context, src pages.Source, roots []uint32) (pages.Source, error) {
+	src, err := withoutParked(src)
+	public := &publicPages{Source: src, roots: roots}
+	for _, root := range roots {
+		err = cmp.Or(err, public.freeBelow(ctx, root))
 	}
 	slices.Sort(public.freed)
 	var first pages.Page
-	err = base.Pages.Read(0, &first)
+	err = cmp.Or(err, src.Read(0, &first))
 	public.oldTrunk = binary.BigEndian.Uint32(first[firstTrunk:])
 	return public, err
 }

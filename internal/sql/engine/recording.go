@@ -43,6 +43,14 @@ func (w *Writer) TakeSteps() (steps []Step) {
 
 // keepEarlierPages precedes the batch's taking the pages of a transaction. The first step needs none: it goes back to the base.
 func (w *Writer) keepEarlierPages() {
+	if len(w.steps) > 1 {
+		for n := range w.conn.file.written {
+			w.keepEarlierPage(n)
+		}
+	}
+}
+
+func (w *Writer) keepEarlierPage(n uint32) {
 	if len(w.steps) < 2 {
 		return
 	}
@@ -50,13 +58,11 @@ func (w *Writer) keepEarlierPages() {
 	if step.earlier == nil {
 		step.earlier = map[uint32]*pages.Page{}
 	}
-	for n := range w.conn.file.written {
-		if _, kept := step.earlier[n]; kept {
-			continue
-		}
-		if step.earlier[n] = nil; w.batch.Changes.Pages[n] != nil {
-			step.earlier[n] = new(*w.batch.Changes.Pages[n])
-		}
+	if _, kept := step.earlier[n]; kept {
+		return
+	}
+	if step.earlier[n] = nil; w.batch.Changes.Pages[n] != nil {
+		step.earlier[n] = new(*w.batch.Changes.Pages[n])
 	}
 }
 
@@ -195,14 +201,18 @@ func (t *StoredTable) rowOf(id int64, declared []any) []any {
 
 // recordFootprint follows a commit, even one that changed no page: it may have written what was there.
 func (w *Writer) recordFootprint(schemaChanged bool) {
-	c, step := w.conn.conn, &w.steps[len(w.steps)-1]
+	step := &w.steps[len(w.steps)-1]
+	step.Footprint = append(step.Footprint, w.conn.footprintOf(schemaChanged)...)
+}
+
+func (c *conn) footprintOf(schemaChanged bool) []byte {
 	var redefined programs.Footprint
 	if schemaChanged && c.touches.redefinitions.before != nil { // the node's own changes leave tables' meanings alone
 		if c.guard(context.Background(), func() (err error) { redefined, err = c.touches.redefinitions.footprint(c); return err }) != nil {
 			redefined = programs.EveryValue()
 		}
 	}
-	step.Footprint = append(step.Footprint, append(redefined, c.touches.overwrites.footprint(c.undid)...).EncodeWithin(MaxRecordedBytes)...)
+	return append(redefined, c.touches.overwrites.footprint(c.undid)...).EncodeWithin(MaxRecordedBytes)
 }
 
 // recordRows follows a commit.

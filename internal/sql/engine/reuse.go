@@ -58,11 +58,11 @@ func (s *schemaPages) setName() {
 	s.name = schemaName(pages.DigestOf(all))
 }
 
-// digestOfFirst covers page 0, apart from the header's counts of changes, pages and free pages, and its last writer's version.
+// digestOfFirst covers page 0, apart from the header's counts of changes, pages and free or parked pages, and its last writer's version.
 func digestOfFirst(first *pages.Page) pages.Digest {
 	page := *first
 	clear(page[24:40])
-	clear(page[92:100])
+	clear(page[parkedField:fileHeader])
 	return pages.DigestOf(page[:])
 }
 

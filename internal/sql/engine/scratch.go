@@ -59,10 +59,13 @@ func (s *scratchFile) grow(size int64) error {
 	if size <= s.size {
 		return nil
 	}
+	stepped := size/spillStep > s.size/spillStep
 	s.owner.scratchBytes += size - s.size
 	s.size = size
-	switch {
-	case s.owner.scratchBytes > MaxTemp:
+	switch overhaul := s.owner.overhaul; {
+	case overhaul != nil && s.disk != nil && stepped: // which has the disk for its only limit
+		return overhaul.tmp.Check(spillStep)
+	case overhaul == nil && s.owner.scratchBytes > MaxTemp:
 		return programs.ErrTooLarge("the statement's temporary space", MaxTemp, "add an index, or work on fewer rows")
 	case s.disk != nil:
 		return nil
@@ -81,8 +84,12 @@ func (s *scratchFile) emptyMemory() {
 }
 
 func (s *scratchFile) moveToDisk() error {
-	err := s.moveTo(os.TempDir(), s.memory)
-	if err != nil && s.moveTo(s.owner.spareDir, s.memory) != nil {
+	first, second := os.TempDir(), s.owner.spareDir
+	if s.owner.overhaul != nil { // TMPDIR may be memory
+		first, second = second, first
+	}
+	err := s.moveTo(first, s.memory)
+	if err != nil && s.moveTo(second, s.memory) != nil {
 		return errScratch(err)
 	}
 	s.emptyMemory()

@@ -35,6 +35,7 @@ type transaction struct {
 
 	quotedBodies []string // the new views and triggers that have double quotes in them
 	dumped       []string // a dump's virtual tables, which wait for loadDumpedTables
+	spared       []string // see spareChildren
 	newTables    []string // those that it has created from a list of columns
 
 	schemaChanged    bool
@@ -51,6 +52,7 @@ type transaction struct {
 	keysStayOff      bool // once they are off, as in a SQLite transaction; a script without BEGIN can switch them on again
 	checkForeignKeys bool // at the commit, because they weren't enforced throughout
 	unbegun          bool // SQLite has not been told of it, and needn't be for a lone query
+	fenced           bool // an overhaul has turned it away
 	ended            bool // by a failed statement; nothing more may run or commit
 }
 
@@ -83,6 +85,9 @@ func (c *conn) beginBefore(s *sqltext.Shape) error {
 }
 
 func (c *conn) commit() error {
+	if c.fenced = c.budget.fence.stops(c); c.fenced {
+		return errFenced
+	}
 	if err := c.loadDumpedTables(); err != nil {
 		return err
 	}

@@ -31,6 +31,8 @@ type Writer struct {
 	schema schemaName
 	lent   uint64
 
+	parked     parking
+	fence      *fence // nil unless an Overhaul is under way
 	builds     []*IndexBuild
 	scrubLimit uint32 // in pages, or 0
 	steps      []Step // nil unless the batch is recorded
@@ -42,7 +44,11 @@ func (p *Pool) NewWriter(head pages.Source) (*Writer, error) {
 	w := &Writer{tables: map[string]struct{}{}, pool: p}
 	w.batch.Base = head
 	w.batch.Changes = pages.Changes{Count: head.Count(), Pages: map[uint32]*pages.Page{}}
-	if err := w.connect(); err != nil {
+	var err error
+	if w.parked, err = parkingOf(head); err == nil {
+		err = w.connect()
+	}
+	if err != nil {
 		return nil, err
 	}
 	return w, nil
@@ -76,14 +82,14 @@ const quietAfter, maxQuietPages = 10 * time.Millisecond, 24
 func (w *Writer) borrow() (*pooled, error) {
 	c := w.pool.takeResting(w.schema)
 	if c != nil && c.lent == w.lent && (c.file.moved <= maxQuietPages || time.Since(c.idleSince) < quietAfter) {
-		c.file.base = &w.batch // nobody has used it since, so all that it remembers is true
+		c.file.base = unparked{w} // nobody has used it since, so all that it remembers is true
 		return c, nil
 	}
-	if c.takesUp(&w.batch, true) {
+	if c.takesUp(unparked{w}, true) {
 		return c, nil
 	}
 	// A search compares pages, and finds only what the schema's true name would have.
-	return w.pool.obtain(&w.batch, true, c != nil || w.schema == nameOfSpell(w.lent))
+	return w.pool.obtain(unparked{w}, true, c != nil || w.schema == nameOfSpell(w.lent))
 }
 
 // Load gives the Writer a connection with its schema, ahead of need.
@@ -103,24 +109,33 @@ func (w *Writer) runOnce(ctx context.Context, env programs.Env, program []byte, 
 	if err := w.connect(); err != nil {
 		return Outcome{Err: err}
 	}
+	b.fence, w.conn.fenced = w.fence, false
 	o := w.conn.runProgram(ctx, env, program, false, b, known)
 	if errors.Is(o.Err, failure.Conflict) && w.conn.graftShowed && b.Indexes != nil {
 		w.settle(false)
 		b.Indexes = nil
 		return w.runOnce(ctx, env, program, b, known)
 	}
-	o.Err, o.ToldTime = asShortage(o.Err), w.conn.world.toldTime
-	if o.Wrote && w.conn.restoring {
-		o.Restored = &Restored{Mark: w.conn.restored.mark, Claimed: w.conn.restored.claimed, IsAncestor: w.conn.restored.shared != 0}
-		o.Restored.ReplacedVersion = int64(int32(userVersion(w.conn.file.first[:])))
+	if w.conn.fenced || o.Wrote && w.fence.stops(w.conn.conn) { // only now has it written all its pages
+		w.conn.spoiled, o = w.conn.spoiled || o.Wrote, Outcome{Err: errFenced, Fenced: true}
 	}
-	if o.Wrote {
-		if o.Undid = w.conn.undoes; w.conn.world.notified != nil {
-			o.Notified = slices.Sorted(maps.Keys(w.conn.world.notified))
-		}
-	}
+	w.conn.complete(&o)
 	w.settle(o.Wrote)
 	return o
+}
+
+// complete finishes the outcome of a program that has had its place in the order.
+func (c *conn) complete(o *Outcome) {
+	o.Err, o.ToldTime = asShortage(o.Err), c.world.toldTime
+	if o.Wrote && c.restoring {
+		o.Restored = &Restored{Mark: c.restored.mark, Claimed: c.restored.claimed, IsAncestor: c.restored.shared != 0}
+		o.Restored.ReplacedVersion = int64(int32(userVersion(c.file.first[:])))
+	}
+	if o.Wrote {
+		if o.Undid = c.undoes; c.world.notified != nil {
+			o.Notified = slices.Sorted(maps.Keys(c.world.notified))
+		}
+	}
 }
 
 // System runs fn as its own transaction, with full authority and no budget. An error undoes it.
@@ -190,7 +205,11 @@ func (w *Writer) settle(committed bool) {
 		cookie, version := c.file.schemaCookie(), userVersion(c.file.first[:])
 		c.file.keepChangeCounter()
 		w.keepEarlierPages()
-		c.file.moveTo(&w.batch.Changes)
+		w.fence.note(c.conn)
+		hidesParked := w.parked.Progress != (Progress{}) && c.file.written[0] != nil
+		if c.file.moveTo(&w.batch.Changes); hidesParked {
+			w.showParked(w.batch.Changes.Pages[0])
+		}
 		if redefined = c.file.schemaCookie() != cookie; c.schemaChanged || redefined {
 			w.tables[AnyTable] = struct{}{}
 		}
@@ -232,6 +251,7 @@ func (w *Writer) DirtyPages() []uint32 { return slices.Sorted(maps.Keys(w.batch.
 func (w *Writer) Cut() (c pages.Changes, tables []string) {
 	c, tables = w.batch.Changes, slices.Sorted(maps.Keys(w.tables))
 	w.batch.Changes.Pages = make(map[uint32]*pages.Page, min(len(c.Pages), 256))
+	w.batch.Changes.Sources = nil
 	clear(w.tables)
 	c.Pack()
 	return c, tables

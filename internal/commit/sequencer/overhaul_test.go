@@ -1,0 +1,331 @@
+package sequencer
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/ext/fts5"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/quota"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/sql/sqltext"
+)
+
+// chat has rows of every size up to three pages, free pages among them, and a schema of several pages.
+var chat = `CREATE TABLE account(id INTEGER PRIMARY KEY); INSERT INTO account VALUES (1);
+	CREATE TABLE pay(id INTEGER PRIMARY KEY, payer REFERENCES account, note);
+	CREATE TABLE chat(id INTEGER PRIMARY KEY, author, body, old);
+	CREATE INDEX by_author ON chat(author, id); CREATE INDEX by_body ON chat(substr(body, 1, 1500));
+	INSERT INTO chat SELECT value, value % 7, value || printf('%.*c', value * 7919 % 9000, char(97 + value % 26)), printf('%.*c', value % 200, '.') || 'hushed' FROM generate_series(1, 170);
+	DELETE FROM chat WHERE id % 11 = 0; CREATE TABLE wide(a DEFAULT '` + strings.Repeat("x", 9000) + `')`
+
+const rebuild = `CREATE TABLE new(id INTEGER PRIMARY KEY, author NOT NULL, body); INSERT INTO new SELECT id, author, body FROM chat;
+	DROP TABLE chat; ALTER TABLE new RENAME TO chat; CREATE INDEX by_body ON chat(substr(body, 1, 1200)); PRAGMA user_version = 3`
+
+var overhauls = map[string]string{
+	"rebuild":  "PRAGMA foreign_keys = OFF;" + rebuild,
+	"drop":     "CREATE TABLE copy AS SELECT * FROM chat; DROP TABLE chat; DROP TABLE copy; DROP TABLE wide",
+	"column":   "ALTER TABLE chat DROP COLUMN old; UPDATE chat SET body = upper(body) WHERE id % 3",
+	"in place": "CREATE VIEW v AS SELECT 1; UPDATE chat SET old = replace(old, 'hushed', 'public'); UPDATE chat SET body = body || body WHERE id < 130; REINDEX",
+	"reuse": `CREATE TABLE k(body, id, PRIMARY KEY(body, id)) WITHOUT ROWID; INSERT INTO k SELECT body, id FROM chat; DROP TABLE chat;
+		CREATE TABLE a(x); CREATE TABLE b AS SELECT * FROM k; SAVEPOINT s; DELETE FROM k; INSERT INTO a SELECT body || 'hushed' FROM b; ROLLBACK TO s; ANALYZE`,
+	"search": `CREATE VIRTUAL TABLE found USING fts5(body); INSERT INTO found SELECT body FROM chat; DROP TABLE chat`,
+}
+
+// site is a strand whose entries commit one by one, under a leader that can crash.
+type site struct {
+	*soleLeader
+	t        *testing.T
+	s        *Sequencer
+	sequence uint64
+	answers  map[uint64]*wire.Verdict
+	// committed is called after each entry.
+	committed func()
+}
+
+func newSite(t *testing.T, change func(*Options)) *site {
+	l := newSoleLeader(t)
+	l.options.OverhaulFrom, l.options.Temp = 16, engine.TempSpace{Dir: t.TempDir()}
+	l.options.Short = func(error) {}
+	granting := &grantingRoom{most: MaxStrandPages}
+	if l.options.Room, l.options.Disks, l.options.Transients = granting, granting, granting; change != nil {
+		change(&l.options)
+	}
+	return &site{soleLeader: l, t: t, s: l.found(0, strings.ReplaceAll(chat, "generate_series(1, 170)", series)), answers: map[uint64]*wire.Verdict{}, committed: func() {}}
+}
+
+const series = "(WITH RECURSIVE n(value) AS (SELECT 1 UNION ALL SELECT value + 1 FROM n WHERE value < 170) SELECT value FROM n)"
+
+type grantingRoom struct{ most uint32 }
+
+func (r *grantingRoom) MaxPages() uint32                  { return r.most }
+func (r *grantingRoom) OwnPages() uint32                  { return r.most }
+func (*grantingRoom) Refresh(context.Context, quota.Want) {}
+func (*grantingRoom) Withdraw(quota.Want)                 {}
+func (*grantingRoom) MakeWay(context.Context, uint32)     {}
+
+func (w *site) send(sequence uint64, script string, deadlineMs int64) {
+	var statements []programs.Statement
+	for rest := script; strings.TrimSpace(rest) != ""; {
+		end := sqltext.CutStatement(rest).End
+		statements, rest = append(statements, programs.Statement{SQL: rest[:end]}), rest[end:]
+	}
+	program, err := programs.OneShot(statements, programs.OneShotOptions{})
+	w.check(err)
+	tx := &wire.Transaction{Sequence: sequence, Program: program}
+	w.s.Submit(founder, &wire.Submit{Incarnation: sequence, JoinedAt: 1, Patient: true, Transactions: []*wire.Transaction{tx}, DeadlineMs: deadlineMs, DeadlineTerm: w.s.Term})
+}
+
+func (w *site) submit(script string) uint64 {
+	w.sequence++
+	w.send(w.sequence, script, 0)
+	return w.sequence
+}
+
+// step commits an entry, or takes an answer.
+func (w *site) step() {
+	select {
+	case commit := <-w.proposed:
+		commit()
+		w.committed()
+	case v := <-w.verdicts:
+		w.answers[v.GetSequence()] = v
+	}
+}
+
+func (w *site) await(sequence uint64) *wire.Verdict {
+	for w.answers[sequence] == nil {
+		w.step()
+	}
+	return w.answers[sequence]
+}
+
+// crash loses the entries that have not committed.
+func (w *site) crash() {
+	w.s.Stop()
+	w.s.Wait()
+	for len(w.proposed) > 0 {
+		<-w.proposed
+	}
+	for len(w.verdicts) > 0 {
+		<-w.verdicts
+	}
+	o := w.s.Options
+	o.Term++
+	w.s = w.lead(o)
+	w.s.Warm()
+}
+
+func (w *site) file() (raw []byte, progress engine.Progress) {
+	head, err := w.s.Replica.Head()
+	w.check(err)
+	defer head.Release()
+	var all bytes.Buffer
+	w.check(engine.WritePages(w.t.Context(), head, &all))
+	return all.Bytes(), engine.ProgressOf(head)
+}
+
+func (w *site) progress() engine.Progress {
+	head, err := w.s.Replica.Head()
+	w.check(err)
+	defer head.Release()
+	return engine.ProgressOf(head)
+}
+
+func (w *site) settle() {
+	for w.progress() != (engine.Progress{}) {
+		w.step()
+	}
+}
+
+// plainly has plain SQLite run a script on a file. It returns a digest of the schema and rows but for the payments, and their count.
+func (w *site) plainly(raw []byte, script string) (digest string, payments int64) {
+	path := filepath.Join(w.options.Temp.Dir, "plain.db")
+	w.check(os.WriteFile(path, raw, 0o600))
+	db, err := sqlite3.Open(path)
+	w.check(err)
+	defer os.Remove(path)
+	defer db.Close()
+	w.check(fts5.Register(db))
+	w.check(db.Exec("PRAGMA synchronous = OFF; BEGIN;" + script + "; COMMIT"))
+	query := func(sql string) (rows []string) {
+		s, _, err := db.Prepare(sql)
+		for w.check(err); s.Step(); {
+			var row strings.Builder
+			for i := range s.ColumnCount() {
+				row.WriteString(s.ColumnText(i) + " ")
+			}
+			rows = append(rows, strings.TrimSpace(row.String()))
+		}
+		w.check(s.Close())
+		return rows
+	}
+	if found := query("PRAGMA integrity_check"); found[0] != "ok" {
+		w.t.Fatal(found)
+	}
+	const own = ` FROM sqlite_schema WHERE tbl_name NOT GLOB 'strand_*' AND tbl_name NOT GLOB 'sqlite_*' AND tbl_name NOT GLOB 'found_*' AND tbl_name != 'pay'`
+	sum := sha256.New()
+	fmt.Fprint(sum, query("SELECT name, sql"+own+" ORDER BY name"), query("PRAGMA user_version"))
+	for _, table := range query("SELECT name" + own + " AND type = 'table' ORDER BY name") {
+		fmt.Fprint(sum, query("SELECT * FROM "+table+" ORDER BY 1"))
+	}
+	_, err = fmt.Sscan(query("SELECT count(*) FROM pay")[0], &payments)
+	w.check(err)
+	return fmt.Sprintf("%x", sum.Sum(nil)[:6]), payments
+}
+
+const payment = "INSERT INTO pay(payer, note) VALUES (1, randomblob(3000))"
+
+// Every entry leaves a sound database with the old rows or the new, whenever the leader crashes, while payments take and free pages.
+func TestAnOverhaulIsAtomicAtEveryEntry(t *testing.T) {
+	for name, script := range overhauls {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, random := newSite(t, nil), rand.New(rand.NewPCG(1, uint64(len(script))))
+			raw, _ := w.file()
+			before, _ := w.plainly(raw, "")
+			after, _ := w.plainly(raw, script)
+			switched, wasParked, entries := false, false, 0
+			w.committed = func() {
+				raw, progress := w.file()
+				now, _ := w.plainly(raw, "")
+				if switched = switched || now == after; now != after && (switched || now != before) {
+					t.Fatalf("an entry has left other rows than plain SQLite would: %+v", progress)
+				}
+				entries, wasParked = entries+1, wasParked || progress.Parked > 0
+			}
+			migration, paid := w.submit(script), int64(0)
+			for life := 1; !switched || w.progress() != (engine.Progress{}); life += 1 + life/2 {
+				for entries = 0; entries < life && (!switched || w.progress() != (engine.Progress{})); {
+					if random.IntN(3) > 0 {
+						w.step()
+					} else if f := w.await(w.submit(payment)).GetFailure(); f == nil {
+						paid++
+					} else if name != "in place" && name != "reuse" { // which look at every table
+						t.Fatal("a payment got", f)
+					}
+				}
+				w.crash()
+				delete(w.answers, migration)
+				w.send(migration, script, 0)
+			}
+			if v := w.await(migration); v.GetFailure() != nil || !wasParked {
+				t.Fatal("the verdict is", v, "and pages were parked:", wasParked)
+			}
+			raw, _ = w.file()
+			if _, payments := w.plainly(raw, ""); payments != paid {
+				t.Error(payments, "payments are there, of", paid)
+			}
+			if bytes.Contains(raw, []byte("hushed")) {
+				t.Error("deleted text is still in a page")
+			}
+		})
+	}
+}
+
+// untilCopying returns once some of an overhaul's pages are in the strand.
+func (w *site) untilCopying() {
+	for w.progress().Total == 0 {
+		w.step()
+	}
+}
+
+func TestAWriteThatAnOverhaulWouldLoseIsToldWhyAndNotRun(t *testing.T) {
+	w := newSite(t, nil)
+	migration := w.submit(rebuild)
+	w.untilCopying()
+	for _, script := range []string{"INSERT INTO chat(author) VALUES (1)", "UPDATE chat SET author = 9 WHERE id = 1", "CREATE TABLE other(a)", "PRAGMA user_version = 9"} {
+		w.sequence++
+		w.send(w.sequence, script, w.s.ClockMs()+4*sweepEvery.Milliseconds())
+		v := <-w.verdicts // no entry commits meanwhile
+		if f := v.GetFailure(); !v.GetRefused() || !f.Is(failure.Overloaded) || !strings.Contains(f.GetMessage(), "MB, and uses chat") {
+			t.Errorf("%s got %v", script, v)
+		}
+	}
+	patient := w.submit("INSERT INTO chat(author) VALUES (1)")
+	if first, second := w.await(migration), w.await(patient); first.GetFailure() != nil || second.GetPosition() <= first.GetPosition() {
+		t.Error("the migration got", first, "and a write that could wait got", second)
+	}
+}
+
+func TestAnOverhaulRunsAgainIfATableHasChangedBeforeItLooks(t *testing.T) {
+	const late = "INSERT INTO account SELECT value FROM generate_series(2, 5)"
+	script := rebuild + "; CREATE TABLE counted AS SELECT count(*) FROM account"
+	reached, resume := make(chan struct{}), make(chan struct{})
+	var looks int
+	w := newSite(t, func(o *Options) {
+		o.Temp.Room = func() int64 {
+			if looks++; looks == 1 {
+				close(reached)
+				<-resume
+			}
+			return 1 << 40
+		}
+	})
+	raw, _ := w.file()
+	want, _ := w.plainly(raw, late+";"+script)
+	migration := w.submit(script)
+	for waiting := true; waiting; {
+		select {
+		case commit := <-w.proposed:
+			commit()
+		case <-reached:
+			waiting = false
+		}
+	}
+	f := w.await(w.submit(late)).GetFailure()
+	if close(resume); f != nil {
+		t.Fatal(f)
+	}
+	f = w.await(migration).GetFailure()
+	raw, _ = w.file()
+	if got, _ := w.plainly(raw, ""); got != want || f != nil {
+		t.Error("the migration has missed an earlier commit, or failed:", f)
+	}
+}
+
+func TestAnOverhaulThatCannotCommitWritesNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		more   string
+		change func(*Options)
+		want   failure.Code
+	}{
+		"the voters lack disk":  {"", func(o *Options) { o.Disks = &grantingRoom{most: 400} }, failure.DiskFull},
+		"the voters lack quota": {"", func(o *Options) { o.Room = &grantingRoom{most: 400 - adminOverdraft} }, failure.DiskFull},
+		"the leader lacks disk": {"", func(o *Options) { o.Temp.Room = func() int64 { return pages.Size } }, failure.DiskFull},
+		"it fails at its end":   {"; INSERT INTO chat(author) VALUES (NULL)", nil, failure.Rejected},
+		"it leaves an orphan":   {"; PRAGMA foreign_keys = OFF; DELETE FROM account", nil, failure.Rejected},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newSite(t, c.change)
+			w.await(w.submit("INSERT INTO pay(payer) VALUES (1)"))
+			raw, _ := w.file()
+			w.committed = func() {
+				if w.progress().Parked > 0 {
+					t.Fatal("pages have been written")
+				}
+			}
+			if f := w.await(w.submit(rebuild + c.more)).GetFailure(); !f.Is(c.want) {
+				t.Error("it got", f)
+			}
+			w.settle()
+			before, _ := w.plainly(raw, "")
+			raw, _ = w.file()
+			if now, _ := w.plainly(raw, ""); now != before || w.await(w.submit("DELETE FROM chat WHERE id = 1")).GetFailure() != nil {
+				t.Error("the rows have changed, or can't be written")
+			}
+		})
+	}
+}
