@@ -63,7 +63,7 @@ const restoreAttempts = 3
 // Members, devices and invitations stay as they are now. Only an admin may restore.
 // The writes that it undoes become [Undone], their keys give [ErrUndone], and no AUTOINCREMENT id is given again.
 //
-// A file with over 32 MiB of rows, or a strand of over 256 MiB, is restored by the rows that differ. Those must then fit 32 MiB.
+// A file with over 32 MiB of rows, or a strand of over 256 MiB, is restored by the rows that differ, however many they are.
 // They are found while others write. Those then wait while it looks at what they have changed, and commits.
 // If that takes over two seconds they get [ErrOverloaded], as the admin's own do at once.
 func (s *Strand) Restore(ctx context.Context, path string) (Position, error) {
@@ -103,11 +103,18 @@ func (s *Strand) restore(ctx context.Context, path string, begin func() error) (
 	defer reminding.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var overtaken error
 	for attempt := range restoreAttempts {
 		if attempt == 1 {
 			reminding.Go(func() { s.remindOfRestore(ctx) })
 		}
 		program, err := s.planRestore(ctx, file)
+		if err == nil {
+			err = file.SendParts(program, overtaken, func(part []byte) error {
+				_, err := s.strand().Submit(ctx, strand.Request{Program: part, Harmless: true})
+				return err
+			})
+		}
 		if err == nil {
 			err = begin()
 		}
@@ -115,7 +122,7 @@ func (s *Strand) restore(ctx context.Context, path string, begin func() error) (
 			return 0, err
 		}
 		receipt, err := s.strand().Submit(ctx, strand.Request{Program: program})
-		if !engine.IsOvertaken(err) {
+		if overtaken = err; !engine.IsOvertaken(err) {
 			return receipt.Position, err
 		}
 	}

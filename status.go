@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/replication/catchup"
+	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/strands/strand"
 )
 
@@ -47,6 +49,8 @@ type Status struct {
 	// Queued counts the writes in the outbox that are not settled.
 	Queued  int       `json:"queued"`
 	CatchUp *Progress `json:"catch_up,omitempty"`
+	// Migration is set while a large migration or restore is under way, and until its old pages have been cleared.
+	Migration *MigrationProgress `json:"migration,omitempty"`
 	// RestoredAt is the position of the last restore, or 0. Restores has the last 256, oldest first.
 	RestoredAt Position  `json:"restored_at,omitempty"`
 	Restores   []Restore `json:"restores,omitempty"`
@@ -88,6 +92,29 @@ func progressOf(p *catchup.Progress) *Progress {
 	}
 }
 
+// MigrationProgress describes a migration or restore that is too large for one step.
+type MigrationProgress struct {
+	// Stage is "preparing" while the leader runs the SQL, "writing" while the new pages go to the storage devices,
+	// and "clearing" once it has committed or failed.
+	Stage string `json:"stage"`
+	// DoneBytes have been prepared or written. TotalBytes are to be written, or have yet to be cleared.
+	DoneBytes  int64 `json:"done_bytes"`
+	TotalBytes int64 `json:"total_bytes"`
+}
+
+func migrationProgressOf(p engine.Progress) *MigrationProgress {
+	done, total := int64(p.Done)*pages.Size, int64(p.Total)*pages.Size
+	switch {
+	case total > 0:
+		return &MigrationProgress{"writing", done, total}
+	case done > 0:
+		return &MigrationProgress{"preparing", done, 0}
+	case p.Parked > 0:
+		return &MigrationProgress{"clearing", 0, int64(p.Parked) * pages.Size}
+	}
+	return nil
+}
+
 // reachTime is how long Status waits to hear who leads.
 const reachTime = time.Second
 
@@ -115,7 +142,7 @@ func (s *Strand) status() Status {
 		Strand: s.Name(), ID: s.ID(), Device: self.String(), Member: s.Member(), State: CatchingUp, NoCopy: s.strand().KeepsNoCopy(),
 		Position: known.Position, Checksum: fmt.Sprintf("%016x", known.Checksum), Bytes: known.Bytes,
 		Storage: convert(known.Storage, ids.Device.String), Queued: known.Queued, CatchUp: progressOf(known.CatchUp),
-		Paths: map[string]Path{}, Relays: network.Relays(s.strand().ID()), Warnings: known.Warnings,
+		Paths: map[string]Path{}, Relays: network.Relays(s.strand().ID()), Warnings: known.Warnings, Migration: migrationProgressOf(known.Overhaul),
 	}
 	if status.Confined = s.strand().IsConfined(); known.Removed {
 		status.State = Removed

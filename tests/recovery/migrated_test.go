@@ -54,11 +54,9 @@ func TestARestoreCarriesMoreRowsThanOneTransactionDoes(t *testing.T) {
 	must(n.Root.Batch(n.Ctx, must(strandline.Script(tooManyToCarry))))
 	must(n.Root.Export(n.Ctx, file))
 	must(n.Root.Batch(n.Ctx, testkit.Statements("DROP TABLE replies", "DROP TABLE messages")))
-	if _, err := n.Root.Restore(n.Ctx, file); err == nil {
-		t.Fatal(testkit.FaultIsGone)
-	} else {
-		n.Is(err, strandline.ErrTooLarge)
-	}
+	must(n.Root.Restore(n.Ctx, file))
+	n.Shows(n.Root, "SELECT count(*), sum(length(body)), sum(rowid * substr(author, 2)) FROM messages INDEXED BY by_author", "[[34 34000000 13685]]")
+	n.Shows(n.Root, "SELECT * FROM replies, pragma_integrity_check, (SELECT count(*) FROM authors)", "[[a1 ok 34]]")
 }
 
 func TestTheWidestTableIsRestored(t *testing.T) {

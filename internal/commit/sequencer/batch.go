@@ -65,7 +65,8 @@ type batch struct {
 	bulky bool
 
 	// paced says that it has a step of an overhaul, or of clearing up after one.
-	paced bool
+	paced   bool
+	sources []uint32 // as in [pages.Encoder]
 
 	// lastTried is its last program that had a trial. No other can be large.
 	lastTried *jobID
@@ -233,7 +234,7 @@ func (b *batch) encode(before pages.Checksum) (delta []byte, after pages.Checksu
 		}
 		b.parcel = nil // which holds as much memory as the write
 	}
-	return new(pages.Encoder).EncodeWith(parcel, &b.base, before, b.changes)
+	return (&pages.Encoder{Sources: b.sources}).EncodeWith(parcel, &b.base, before, b.changes)
 }
 
 // propose encodes the next batch and appends it to the log.

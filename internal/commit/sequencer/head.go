@@ -19,6 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/migration"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -77,6 +78,7 @@ type head struct {
 	claims   []claim
 	overhaul *overhaul
 	clearing clearing
+	parts    restoreParts
 	proposer *loop.Task
 	proposals
 	// turnSpoiled is [contention.Rounds.Spoiled], for use without the lock.
@@ -119,6 +121,7 @@ func (h *head) close() {
 		h.endOverhaul()
 		h.workers.Wait()
 	}
+	h.parts.discard()
 	h.writer.Close()
 	h.pages.release()
 }
@@ -387,11 +390,14 @@ func (h *head) run(j *job, env programs.Env) (*wire.Verdict, error) {
 	if j.tx.GetOp() != nil {
 		return h.runOp(j)
 	}
+	if engine.IsRestorePart(j.tx.GetProgram()) {
+		return h.keepPart(j, env.Caps)
+	}
 	verdict, err := h.runProgram(j, env)
 	if verdict.GetFailure() != nil {
 		verdict.Position = cmp.Or(verdict.GetPosition(), h.position)
 	}
-	h.stillness.note(j, verdict)
+	h.noteAttempt(j, verdict)
 	return verdict, err
 }
 
@@ -422,6 +428,10 @@ func (h *head) runProgram(j *job, env programs.Env) (*wire.Verdict, error) {
 	}
 	if h.yieldsToOverhaul(j) {
 		return nil, errNoVerdict
+	}
+	if j.tried == nil && env.Caps.Has(caps.Admin) && engine.HasParts(j.tx.GetProgram()) {
+		task.Locked(&h.mu, func() { h.leaveRound(j) })
+		j.tried = &trial{outgrown: true}
 	}
 	if j.tried != nil {
 		return h.runTried(j, env)

@@ -104,10 +104,11 @@ func (h *head) runOverhaul(j *job, env programs.Env) (*wire.Verdict, error) {
 		j.tried.want = o.result.want
 		return h.refuseForRoom(j)
 	default:
-		if err := o.Copy(o.stepPages()); err != nil {
+		sources, err := o.Copy(o.stepPages())
+		if err != nil {
 			return nil, err
 		}
-		h.open.paced = true
+		h.open.paced, h.open.sources = true, sources
 		h.holdUntilLanded(j, &o.pacer)
 		return nil, errNoVerdict
 	}
@@ -127,7 +128,8 @@ func (h *head) beginRun(j *job, env programs.Env) (*wire.Verdict, error) {
 	o.Ready(o.runs > 2 || errors.Is(o.outcome.Err, store.ErrSnapshotExpired) || programs.IsRestore(j.program()))
 	h.claimMemory(j, env.Member)
 	budget, landed := j.budget(), h.open.whenLanded()
-	budget.Claim, budget.SchemaTime = j.tried.memory, MaxSchemaTime*time.Duration(1+h.inUse()/pagesPerTime)
+	budget.Claim, budget.SchemaTime = j.tried.memory, h.overhaulTime()
+	budget.Parts, _ = h.parts.folder(h.Temp, false) // which then can't fail
 	ctx, stop := context.WithCancel(h.ctx)
 	o.allowed, o.stop, o.ran, o.result = env.Caps, stop, make(chan struct{}), trial{}
 	program := j.program()
@@ -145,6 +147,11 @@ func (h *head) beginRun(j *job, env programs.Env) (*wire.Verdict, error) {
 	})
 	h.holdUntil(j, o.ran, reportEvery)
 	return nil, errNoVerdict
+}
+
+// overhaulTime bounds a run, by the size of the strand and of the parts that a restore has sent.
+func (h *head) overhaulTime() time.Duration {
+	return MaxSchemaTime * time.Duration(1+(h.inUse()+h.parts.pages.Load())/pagesPerTime)
 }
 
 func (s *Sequencer) runBeside(ctx context.Context, o *overhaul, env programs.Env, program []byte, budget engine.Budget) {

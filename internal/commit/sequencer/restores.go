@@ -219,12 +219,20 @@ func (h *head) yieldsToRestore(j *job) bool {
 
 func (s *stillness) prolong() { s.until = time.Now().Add(min(timing.Pursuit, time.Until(s.limit))) }
 
-// note follows each program. Only an admin's restore gets far enough to be overtaken.
-func (s *stillness) note(j *job, verdict *wire.Verdict) {
+// noteAttempt follows each program. Only an admin's restore gets far enough to be overtaken.
+func (h *head) noteAttempt(j *job, verdict *wire.Verdict) {
+	if verdict == nil || verdict.GetFailure().Is(failure.Forbidden) || !programs.IsRestore(j.tx.GetProgram()) {
+		return
+	}
+	if h.stillness.note(j, verdict, h.overhaulTime()); !engine.IsOvertaken(verdict.GetFailure().Err()) {
+		h.beside(h.parts.discard)
+	}
+}
+
+func (s *stillness) note(j *job, verdict *wire.Verdict, longest time.Duration) {
 	switch f := verdict.GetFailure(); {
-	case verdict == nil || s.until.IsZero() && f == nil || f.Is(failure.Forbidden) || !programs.IsRestore(j.tx.GetProgram()):
 	case engine.IsOvertaken(f.Err()):
-		s.admin, s.limit = j.from, time.Now().Add(MaxSchemaTime)
+		s.admin, s.limit = j.from, time.Now().Add(longest)
 		if time.Now().After(s.until) {
 			s.waitUntil, s.ended = time.Now().Add(stillWait), make(chan struct{})
 		}

@@ -17,13 +17,17 @@ const (
 
 // Encoder makes deltas. The zero value is ready to use. Scratch space is pooled across the process,
 // so an idle strand's encoder costs nothing.
-type Encoder struct{}
+type Encoder struct {
+	// Sources are unchanged pages whose bytes the changes are likely to repeat. A delta lists them too, so that it can copy from them.
+	Sources []uint32
+}
 
 var encodings = sync.Pool{New: func() any { return &encoding{matcher: matcher{cells: new(cellMatcher)}} }}
 
 // encoding is one delta in the making.
 type encoding struct {
 	parcel  *Parcel
+	sources []uint32
 	numbers []uint32
 	fresh   []*Page
 	shares  []share
@@ -58,10 +62,10 @@ func (x *Encoder) Encode(base Source, sum Checksum, c Changes) (delta []byte, af
 }
 
 // EncodeWith is Encode for changes whose bytes are mostly in a parcel that base holds. The delta gives its key away.
-func (*Encoder) EncodeWith(parcel *Parcel, base Source, sum Checksum, c Changes) (delta []byte, after Checksum, err error) {
+func (x *Encoder) EncodeWith(parcel *Parcel, base Source, sum Checksum, c Changes) (delta []byte, after Checksum, err error) {
 	e := encodings.Get().(*encoding)
 	defer e.recycle()
-	e.parcel, e.matcher.byCells = parcel, parcel == nil && len(c.Pages) <= maxNodes && c.Sources == nil
+	e.parcel, e.sources, e.matcher.byCells = parcel, x.Sources, parcel == nil && len(c.Pages) <= maxNodes && x.Sources == nil
 
 	if after, err = e.list(base, sum, c); err != nil {
 		return nil, 0, err
@@ -120,7 +124,7 @@ func (e *encoding) list(base Source, sum Checksum, c Changes) (Checksum, error) 
 	m := &e.matcher
 	m.old = append(m.old, e.parcel.pages()...)
 	m.sources = m.sources[:0]
-	for _, n := range c.Sources {
+	for _, n := range e.sources {
 		if i, listed := slices.BinarySearch(e.numbers, n); listed {
 			m.sources = append(m.sources, i)
 		}
@@ -145,12 +149,12 @@ func (e *encoding) list(base Source, sum Checksum, c Changes) (Checksum, error) 
 
 // collect lists the pages that really changed, with both their versions.
 func (e *encoding) collect(base Source, sum Checksum, c Changes) (Checksum, error) {
-	written, err := writtenPages(e.numbers, base.Count(), c)
+	written, err := writtenPages(e.numbers, base.Count(), c, e.sources)
 	if err != nil {
 		return 0, err
 	}
 	old := slices.Grow(e.matcher.old, len(written))[:len(written)]
-	isSource := func(n uint32) bool { return c.Sources != nil && n < base.Count() && c.Pages[n] == nil }
+	isSource := func(n uint32) bool { return e.sources != nil && n < base.Count() && c.Pages[n] == nil }
 	e.shares = divide(e.shares, len(written))
 	err = eachShare(e.shares, func(s *share) {
 		for i := s.from; i < s.to && s.err == nil; i++ {
@@ -201,8 +205,8 @@ func (e *encoding) spell() error {
 	return err
 }
 
-// writtenPages appends, in order, the pages that c writes or adds to a database of count pages.
-func writtenPages(dst []uint32, count uint32, c Changes) ([]uint32, error) {
+// writtenPages appends, in order, the pages that c writes or adds to a database of count pages, with the sources among them.
+func writtenPages(dst []uint32, count uint32, c Changes, sources []uint32) ([]uint32, error) {
 	if c.Count > count && c.Count-count > MaxChanged {
 		return nil, ErrTooLarge
 	}
@@ -214,7 +218,7 @@ func writtenPages(dst []uint32, count uint32, c Changes) ([]uint32, error) {
 			dst = append(dst, n)
 		}
 	}
-	for _, n := range c.Sources {
+	for _, n := range sources {
 		if n < min(count, c.Count) && c.Pages[n] == nil {
 			dst = append(dst, n)
 		}
@@ -229,7 +233,7 @@ func writtenPages(dst []uint32, count uint32, c Changes) ([]uint32, error) {
 
 func (e *encoding) recycle() {
 	large := len(e.matcher.old) > keepPages
-	e.parcel, e.matcher.byCells = nil, false
+	e.parcel, e.sources, e.matcher.byCells = nil, nil, false
 	clear(e.matcher.cells.old)
 	for i := range e.shares {
 		e.shares[i].read.recycle()

@@ -33,7 +33,7 @@ var pointerShifts = [...]int{-2, -4, -6, -8, 2}
 // their own old version alone. Only the few that were rewritten pay for a hash index.
 type matcher struct {
 	old oldPages
-	// sources are the places in old of [Changes.Sources].
+	// sources are the places in old of [Encoder.Sources].
 	sources []int
 	index   []uint32 // hash of a window → its address
 	shift   uint     // turns a 64-bit hash into a position in index

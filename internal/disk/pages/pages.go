@@ -52,8 +52,6 @@ type Changes struct {
 	Count uint32
 	// Pages holds the new contents of the pages that were written. All are numbered below Count.
 	Pages map[uint32]*Page
-	// Sources are unchanged pages whose bytes those are likely to repeat. A delta lists them too, so that it can copy from them.
-	Sources []uint32
 }
 
 // Absorb adds later changes. The pages that those replace or drop are used again by [Decode], so nobody else may hold them.

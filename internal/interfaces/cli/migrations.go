@@ -7,12 +7,16 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/secretfile"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/interfaces/api/client"
 	"github.com/strandline/strandline/internal/interfaces/cli/screen"
 	"github.com/strandline/strandline/internal/sql/migration"
@@ -44,6 +48,7 @@ A file can begin with lines like "-- strandline: grant insert:requests to member
 				return a.migrateAll(ctx, node, migrations)
 			}
 			results, err := migrateInParts(migrations, func(part []strandline.Migration) ([]strandline.Migrated, error) {
+				defer a.showMigration(ctx, node.Strand(args[0]))()
 				done, err := node.Strand(args[0]).Migrate(ctx, part)
 				return []strandline.Migrated{done}, err
 			})
@@ -59,6 +64,32 @@ A file can begin with lines like "-- strandline: grant insert:requests to member
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "migrate every strand of this node in which it may")
 	return cmd
+}
+
+// showMigration shows how far a large one has got, until stop is called.
+func (a *app) showMigration(ctx context.Context, strand *client.Strand) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var showing sync.WaitGroup
+	showing.Go(func() {
+		progress := screen.NewProgress(a.stderr)
+		defer progress.Clear()
+		for task.Sleep(ctx, timing.Answer) {
+			if s, err := strand.Status(ctx); err == nil && s.Migration != nil {
+				progress.Show(describeMigration(*s.Migration))
+			}
+		}
+	})
+	return func() { cancel(); showing.Wait() }
+}
+
+func describeMigration(p strandline.MigrationProgress) string {
+	switch p.Stage {
+	case "preparing":
+		return "preparing: " + humanize.Bytes(uint64(p.DoneBytes)) + " so far"
+	case "writing":
+		return "writing " + bar(strandline.Progress{DoneBytes: p.DoneBytes, TotalBytes: p.TotalBytes})
+	}
+	return "clearing old pages: " + humanize.Bytes(uint64(p.TotalBytes)) + " to go"
 }
 
 func readMigrations(folder string) ([]strandline.Migration, error) {

@@ -49,14 +49,17 @@ func (a *app) restoreCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
+				stop := a.showMigration(ctx, s)
 				position, err := s.RestoreAt(ctx, backTo)
+				stop()
 				return a.committed(position, err, "Took %s back to position %d, by a commit at %d.", args[0], backTo, position)
 			}
 			if err := a.confirm(ctx, agreed, restoreWarning); err != nil {
 				return err
 			}
+			stop := a.showMigration(ctx, s)
 			position, err := s.Restore(ctx, args[1])
-			if err != nil {
+			if stop(); err != nil {
 				return uncertain(err)
 			}
 			return a.tell(jsonapi.Committed{Position: position}, "Restored %s from %s, at position %d.", args[0], args[1], position)

@@ -84,6 +84,9 @@ func (a *app) showStrand(s strandline.Status, members []strandline.Member) error
 	if s.CatchUp != nil {
 		table.Add("copying", bar(*s.CatchUp))
 	}
+	if s.Migration != nil {
+		table.Add("migration", describeMigration(*s.Migration))
+	}
 	table.Add("position", fmt.Sprint(s.Position))
 	table.Add("level", fmt.Sprint(s.Level))
 	table.Add("size", humanize.Bytes(uint64(s.Bytes)))

@@ -54,6 +54,8 @@ type Budget struct {
 	Claim *ration.Claim
 	// SlowErasures, from an earlier Outcome of the program, spares it the runs that were stopped then.
 	SlowErasures SlowErasures
+	// Parts has those that a restore names.
+	Parts Parts
 
 	fence *fence // the Writer's
 }

@@ -194,11 +194,11 @@ func (o *Overhaul) Needs() uint32 {
 	return uint32(lacking + (lacking+leavesPerTrunk-1)/leavesPerTrunk)
 }
 
-// Copy writes up to so many pages.
-func (o *Overhaul) Copy(most int) error {
-	end, changes := min(o.copied+most, len(o.moving)), &o.writer.batch.Changes
-	changes.Sources = append(changes.Sources, o.sourcesOf(o.moving[o.copied:end])...)
-	return o.writer.beneathSQLite(func(first *pages.Page) error {
+// Copy writes up to so many pages. It returns their [pages.Encoder.Sources].
+func (o *Overhaul) Copy(most int) (sources []uint32, _ error) {
+	end := min(o.copied+most, len(o.moving))
+	sources = o.sourcesOf(o.moving[o.copied:end])
+	return sources, o.writer.beneathSQLite(func(first *pages.Page) error {
 		o.writer.parked.Done, o.writer.parked.Total = uint32(end), uint32(len(o.moving))
 		return o.copyUpTo(first, end)
 	})

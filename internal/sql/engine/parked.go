@@ -47,13 +47,10 @@ type Progress struct {
 // String says what the overhaul has done.
 func (p Progress) String() string {
 	const perMB = 1e6 / float64(pages.Size)
-	switch {
-	case p.Total > 0:
+	if p.Total > 0 {
 		return fmt.Sprintf("it has written %.0f of %.0f MB", float64(p.Done)/perMB, float64(p.Total)/perMB)
-	case p.Done > 0 || p.Parked == 0:
-		return fmt.Sprintf("it has prepared %.0f MB", float64(p.Done)/perMB)
 	}
-	return fmt.Sprintf("%.0f MB of old pages have yet to be cleared", float64(p.Parked)/perMB)
+	return fmt.Sprintf("it has prepared %.0f MB", float64(p.Done)/perMB)
 }
 
 // proofOf tells the spare bytes from those of a file that another program has written.

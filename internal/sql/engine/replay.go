@@ -133,6 +133,8 @@ func (c *conn) runSteps(r *programs.Reader) error {
 			return errAbandoned()
 		case c.watchdog.Err() != nil:
 			return c.watchdog.Err()
+		case c.restoring && string(s.SQL) == runParts:
+			err = c.runRestoreParts(s)
 		case s.Open:
 			err = c.runOneShot(s)
 		default:

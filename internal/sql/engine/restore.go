@@ -77,6 +77,8 @@ type RestoreFile struct {
 	Refusal error
 	// mirror, unless nil, is what the last program was made from.
 	mirror *mirror
+	// sent has the digests of the parts that the leader has taken.
+	sent map[string]bool
 }
 
 // Claim returns what the file says of its commits, even as a dump or after an edit.
@@ -132,7 +134,7 @@ func (b *RestoreFile) program(ctx context.Context, current pages.Source, positio
 	}
 	switch program, err = b.write(ctx, r, held, mayRebuild, position); {
 	case errors.Is(err, failure.TooLarge):
-		r.mayDiffer = nil
+		r.mayDiffer, r.overflow = nil, &overflow{Parts: b.parts()}
 		if r.prelude, err = realign(ctx, held, b.wanted(), suspect); err == nil {
 			program, err = b.write(ctx, r, held, false, position)
 		}
@@ -143,10 +145,6 @@ func (b *RestoreFile) program(ctx context.Context, current pages.Source, positio
 		if b.mirror, err = newMirror(ctx, current, held, r.differing); err != nil {
 			b.mirror = nil
 		}
-	}
-	if errors.Is(err, failure.TooLarge) {
-		return nil, failure.New(failure.TooLarge, "the rows that differ from the strand's take over %d MiB, which is the most that one "+
-			"transaction carries: restore a later state, or put some of the rows or tables back by hand first", programs.MaxProgram>>20)
 	}
 	return program, err
 }
@@ -226,6 +224,8 @@ type restore struct {
 	wanted, held         []object
 	steps                programs.StepWriter
 	args                 []byte
+	// overflow, unless nil, takes the steps that don't fit.
+	overflow *overflow
 	// err is the first failure, after which nothing more is written.
 	err error
 }
@@ -286,8 +286,7 @@ func (o object) owner() string {
 
 // write returns a program that runs only if the expression guard still has a value.
 func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, error) {
-	h := programs.Header{Mode: programs.ModeOneShot, Flags: programs.FlagForeignKeysOff | programs.FlagRestore}
-	r.steps, r.err = programs.StepWriter{Steps: h.Append(nil)}, nil
+	r.steps, r.err = programs.StepWriter{Steps: restoreHeader()}, nil
 	r.add("SELECT require("+guard+" = ?, ?)", value, overtaken)
 	r.addClaim()
 	for _, statement := range r.prelude {
@@ -337,7 +336,7 @@ func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, 
 	} else if r.waived { // the file's members and devices may be among what the strand has lost
 		r.add(orphans + ` WHERE parent LIKE 'strand\_%' ESCAPE '\'`)
 	}
-	return r.steps.Steps, r.err
+	return r.finish()
 }
 
 func (r *restore) add(sql string, args ...any) {
@@ -345,7 +344,8 @@ func (r *restore) add(sql string, args ...any) {
 		return
 	}
 	if r.args, r.err = programs.AppendArgs(r.args[:0], args, nil); r.err == nil {
-		r.err = r.steps.CheckRoom(sql, r.args, 0)
+		r.makeRoom(sql)
+		r.err = cmp.Or(r.err, r.steps.CheckRoom(sql, r.args, 0))
 	}
 	if r.err == nil {
 		r.steps.Add(sql, r.args)
@@ -447,7 +447,9 @@ func (r *restore) among(table object, rowID string) (condition func(schema strin
 func (r *restore) noteDiffering(table string, hasRowID bool) func(id any) {
 	r.differing[table] = nil
 	return func(id any) {
-		if hasRowID {
+		if known := r.differing[table]; hasRowID && len(known) > 0 && known[len(known)-1].High == integer(id)-1 {
+			known[len(known)-1].High++
+		} else if hasRowID {
 			r.differing[table] = append(r.differing[table], programs.RowRange{Low: integer(id), High: integer(id)})
 		} else {
 			delete(r.differing, table)
@@ -485,6 +487,7 @@ func (r *restore) columnsOf(table object) (key, collations, columns []string, er
 // copyRows adds statements for a query's rows, many at a time. Their parameters replace the last %s in template.
 // A row that is too wide for one query comes in parts, and has a statement to itself. found is given each row's first value.
 func (r *restore) copyRows(template string, found func(any), queries ...string) (err error) {
+	r.endPart(false)
 	var parts []*sqlite3.Stmt
 	defer func() {
 		for _, part := range parts {
@@ -529,6 +532,7 @@ func (r *restore) copyRows(template string, found func(any), queries ...string) 
 		}
 	}
 	flush()
+	r.endPart(false)
 	return r.err
 }
 

@@ -251,7 +251,6 @@ func (w *Writer) DirtyPages() []uint32 { return slices.Sorted(maps.Keys(w.batch.
 func (w *Writer) Cut() (c pages.Changes, tables []string) {
 	c, tables = w.batch.Changes, slices.Sorted(maps.Keys(w.tables))
 	w.batch.Changes.Pages = make(map[uint32]*pages.Page, min(len(c.Pages), 256))
-	w.batch.Changes.Sources = nil
 	clear(w.tables)
 	c.Pack()
 	return c, tables

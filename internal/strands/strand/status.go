@@ -31,6 +31,7 @@ type Status struct {
 	DiskRefuses bool
 	Queued      int
 	CatchUp     *catchup.Progress
+	Overhaul    engine.Progress
 	Warnings    []string
 }
 
@@ -43,6 +44,7 @@ func (s *Strand) Status() Status {
 	}
 	if head, err := s.reader.Show(s.local.Context(), txn.Stale); err == nil {
 		status.Position, status.Checksum, status.Bytes = head.Position, uint64(head.Checksum), engine.UsedBytes(head)
+		status.Overhaul = engine.ProgressOf(head)
 		head.Release()
 	}
 	status.Warnings = append(s.warnings(status), s.roomWarnings()...)
