@@ -71,7 +71,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Moving connections between strands](connection-reuse.md)
 - [Large writes, and writes that will be refused](large-writes.md)
 - [Wide commits](wide-commits.md)
-- [Migrations as large as the strand: a design](large-migrations.md)
+- [Migrations as large as the strand](large-migrations.md)
 
 ## Replicas and disks
 

@@ -776,3 +776,8 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | `TestARecoverySaysThatNoRelayHadAList` became `TestARecoveryStopsIfAWipedRelayHasNoList`. It demands a refusal, and then the same result with `--lost` | The warning became a refusal | PENDING |
 | The mock relays of doubt_test.go pass gated records on to the simulated network | They stored the lists where no reader looks, which now refuses. No test's steps have changed | PENDING |
 | In `TestAReturnDoesNotFollowARemovedAdminsRecovery` the removed admin is refused once, and then names the hosts as lost | She can't read their lists. What is demanded afterwards is the same | PENDING |
+### Large migrations
+
+| Test | Why | Verdict |
+|---|---|---|
+| `TestARestoreCarriesMoreRowsThanOneTransactionDoes` demands the restore, its rows and a sound database | It was expected to fail, and its fault is gone. Its data is the same | PENDING |

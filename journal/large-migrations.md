@@ -1,8 +1,8 @@
 # Migrations as large as the strand
 
-**This is a design. None of it is built.** A migration may change 500 MiB of pages, and a rebuild changes each twice. So a publisher's rebuild of a table of over 250 MB fails, and its strand can then take no later migration.
+A migration could change 500 MiB of pages, and a rebuild changes each twice. So a publisher's rebuild of a table of over 250 MB failed, and its strand could then take no later migration. It now commits as an [overhaul](../docs/formats/overhauls.md).
 
-## What stands in the way
+## What stood in the way
 
 Measured on ledgers of 250 bytes a row with three indexes, once each, on three shared cores:
 
@@ -32,20 +32,36 @@ By reading, each of these must give way:
 | Make a new file, and have replicas copy it | Each member fetches the whole strand, and the log would commit something that a majority may not hold |
 | **Write the new pages beside the old in ordinary entries, and switch the roots in a last small one** | Replicas need nothing new, no entry is large, and the switch is atomic because it is one entry |
 
-## The design
+## What the first design got wrong
 
-1. Keep other writes out, as a restore's last attempt does. Reads go on.
-2. Run the program once, on the committed state, with its pages in an `engine.Spill`. Then the voters can be asked for exactly the disk that it needs, before anything is written.
-3. Give each changed page a new number, beyond the size that SQLite's header states, and likewise each page that points to one. Only page 0 and the roots keep theirs. `walkPage` finds the pointers, as it does for a graft.
-4. Commit those pages in entries of a few megabytes, at a stage's pace. Their count is the progress. SQLite can't see them. To copy from an old page, an entry lists it unchanged, which decoders accept already.
-5. Commit page 0, the roots, the free list and the verdict in one entry, and let writes in.
-6. Zero the freed pages in later entries. A joiner waits for that, as it does for a sweep.
+It kept every write out from start to finish, and put the new pages beyond the size that SQLite's header states. Only the last option above survived from it. These were settled by reasoning, and only the winners were built.
 
-A leader that finds pages beyond the header's size cuts them off, so a crash before step 5 leaves the old schema. A restore of any size is the same from step 3 on.
+**Who must wait.** A program that has run on a snapshot may commit later if no page that it read or wrote has changed. So the leader need only keep *those* pages still. That also lets the leader's own records go on, without which nobody could be removed, and no voter seated, for minutes.
 
-**Unsolved.**
+- Pages alone would do for a right answer, but a busy table would break the run each time, and only at the end of its scan. So a table closes when its root is first read. If it has been written since the snapshot, the run starts again with it closed, along with whatever its writers also write. A third run closes everything.
+- A transaction with foreign keys off checks every table's keys, which would have closed the ledger in every rebuild. It now passes over a table if neither that nor a parent has been looked at.
+- `ANALYZE` and `REINDEX` read the leader's private tables, which change with every entry. The run sees those empty, as an export does.
 
-- Payments are out from step 1 to step 5, which is minutes at 2 GB. Running step 2 beside them needs the rows that they change carried over, and `IndexBuild` can do that only because an index follows from its table.
-- The pages of step 4 are readable by members even if the migration never commits. A parcel hides that, but only for one entry.
-- A history needs the old pages kept, and not zeroed, for as long as it reaches back.
-- The file doubles, which must fit 8 GiB, and a leader of an earlier release must not take over halfway. So it needs a level after all.
+**Where the pages wait.**
+
+| Place | Why not, or why |
+|---|---|
+| Beyond the header's size | Payments grow the file meanwhile, into the same pages |
+| In no tree and on no list | Simple, but `integrity_check` reports each such page, and stops at 100 errors |
+| As rows of a private table, like a staged write's | A row's pages start with four bytes of their own, so the switch would have to rewrite them all |
+| **On the free list, hidden from the leader's SQLite** | Every state is a sound database, to earlier releases too. The old pages wait in the same way, so one routine clears up after a commit and after a crash |
+
+**A history** needed nothing. Each entry that clears pages has a record that takes it back, so the old table is kept in pieces of 1 MB, for as long as the history reaches.
+
+**The journal.** With `secure_delete` on, SQLite copies each page that it frees to its rollback journal. The run uses `FAST`, since clearing follows anyway. That leaves the end of a reused overflow page as it was, so the move zeroes that.
+
+**The delta.** A new page repeats the old ones that SQLite read just before it wrote it. Each entry lists those unchanged, so that it can copy from them. No index of contents is needed.
+
+## Restores
+
+The rows that don't fit one program go ahead in parts of 4 MB, which the leader keeps in files and in no log. A private table would have sent them to every replica twice. A change of leader loses them, and costs an attempt. Parts are named by their digests and end with each table, so an attempt that was overtaken sends only what has changed.
+
+## What is left
+
+- Writes to the rebuilt table itself wait for all of it. Carrying them over needs to know how a new row follows from an old one, which SQL in general doesn't say.
+- The new pages are readable by members with a copy even if the migration never commits. They hold only what follows from rows that those members have, and from the migration's own text.

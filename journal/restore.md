@@ -68,6 +68,6 @@ These are single runs on shared cores, and the first row's were others. Most of 
 
 **What still goes by the size.** A table without row ids is compared whole if any of it differs or has changed. All is copied again if the schema changes meanwhile, if the restore takes back a change of it, or if under 128 MiB of disk would be left for the commit.
 
-**The limit of 32 MiB stays.** Sending the rows ahead in a private table would move it only to the limits of one log entry, which [large migrations](large-migrations.md) must lift first.
+**The limit of 32 MiB** stayed until [large migrations](large-migrations.md#restores) had lifted those of one log entry.
 
 **A second reader** ran 400 more random histories of three attempts, with search indexes, R*Trees, the extreme row ids and columns named `rowid`, and found no row missed. With the leader stopped or cut off at 14 moments each of a last attempt, the waiting payment was answered within 1.1 s, and stood exactly if its position was after the restore's.

@@ -33,7 +33,7 @@ It now indexes those too, if 32 pages and one in 32 are rewritten (`5bb65096`).
 | 100 MB of messages, beside 50 payments a second | 3.9 s | 5.6 MB | 355 MB |
 | A ledger of 200 MB, of which payments waited 10 s | 21 s | 12 MB | 506 MB |
 
-The limit is now that of 500 MiB of changed pages, so [a table of 250 MB](large-migrations.md).
+The limit was then that of 500 MiB of changed pages, so a table of 250 MB. [That has gone too](large-migrations.md).
 
 ## A search index ran out of time
 

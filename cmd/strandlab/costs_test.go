@@ -31,7 +31,7 @@ func TestCostScenariosRunWhenSmall(t *testing.T) {
 	})
 	t.Run("sizes", func(t *testing.T) {
 		var r sizes.Result
-		run(t, "sizes --megabytes 1 --rounds 1 --chores own-blobs,export,join,wide-update,rebuild-table,create-index,drop-in-steps,restore", &r)
+		run(t, "sizes --megabytes 1 --rounds 1 --chores own-blobs,export,join,wide-update,rebuild-table,create-index,drop-table,restore", &r)
 		if r.PointRatio == 0 || r.ScanRatio == 0 || r.FreshRatio == 0 || len(r.Strands[0].Payments) != 1 || len(r.Strands[0].Chores) != 8 {
 			t.Errorf("the result is %+v", r)
 		}

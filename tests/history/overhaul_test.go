@@ -158,7 +158,9 @@ func TestABackupOfHalfAMigrationRecoversTheOldSchema(t *testing.T) {
 		for _, n := range others {
 			n.Close()
 		}
-		<-done
+		if <-done == nil {
+			t.Fatal("the migration committed without its voters")
+		}
 		heir, o := a.Open(), strandline.RecoverFromOptions{ConfirmMembers: true}
 		o.RecoveryKey = key
 		must(heir.RecoverFrom(ctx, "club", path, o))

@@ -24,7 +24,7 @@ import (
 // Chores lists what can be done among payments. Another member than the payer does each, except own-blobs and queued-photos.
 var Chores = []string{
 	"blobs", "own-blobs", "large-blobs", "live-queries", "index-ledger", "bulk", "script", "runaway", "runaway-read", "export", "join",
-	"read-behind", "queued-photos", "wide-update", "rebuild-table", "add-column", "create-index", "drop-table", "drop-in-steps", "undo", "restore",
+	"read-behind", "queued-photos", "wide-update", "rebuild-table", "rebuild-ledger", "add-column", "create-index", "drop-table", "undo", "restore",
 }
 
 const (
@@ -110,8 +110,8 @@ func (r *run) task(name string) task {
 		return r.export()
 	case "join":
 		return r.join()
-	case "drop-in-steps":
-		return task{r.dropInSteps, r.expect(0, "SELECT count(*) FROM sqlite_schema WHERE tbl_name = 'message'")}
+	case "rebuild-ledger":
+		return r.rebuildLedger()
 	case "read-behind":
 		return r.readBehind()
 	case "queued-photos":
@@ -198,23 +198,6 @@ func (r *run) join() task {
 		}
 		return r.bed.Join(ctx, p)
 	}, func(ctx context.Context) error { return r.readFresh(ctx, p) }}
-}
-
-// dropInSteps drops the messages as the manual advises for a table that is too large for one transaction.
-func (r *run) dropInSteps(ctx context.Context) error {
-	const step = 2000
-	if err := r.exec("CREATE TABLE IF NOT EXISTS message(id INTEGER PRIMARY KEY)")(ctx); err != nil {
-		return err
-	}
-	for {
-		reply, err := r.db().Exec(ctx, "DELETE FROM message WHERE id IN (SELECT id FROM message ORDER BY id LIMIT ?)", step)
-		if err != nil {
-			return err
-		}
-		if reply.Results[0].RowsAffected < step {
-			return r.exec("DROP TABLE message")(ctx)
-		}
-	}
 }
 
 // export has the leader write a file, which must hold the old data and balance.

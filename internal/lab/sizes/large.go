@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/strandline/strandline"
@@ -38,6 +39,24 @@ func (r *run) rebuildTable() task {
 			return err
 		},
 		r.expect(r.plain.messages, `SELECT count(*) FROM message, pragma_table_info('message') c WHERE c.name = 'author' AND c."notnull"`),
+	}
+}
+
+// rebuildLedger does so to the very table that the payments fill, with its indexes. They get overloaded meanwhile.
+func (r *run) rebuildLedger() task {
+	script := []string{`CREATE TABLE new(id TEXT PRIMARY KEY, payer INTEGER NOT NULL, payee INTEGER NOT NULL, amount BIGINT NOT NULL CHECK(amount >= 0), at BIGINT NOT NULL);
+		INSERT INTO new(rowid, id, payer, payee, amount, at) SELECT rowid, * FROM ledger; DROP TABLE ledger; ALTER TABLE new RENAME TO ledger`}
+	for _, s := range economy.Schema() {
+		if strings.HasPrefix(s.SQL, "CREATE INDEX") {
+			script = append(script, s.SQL)
+		}
+	}
+	return task{
+		func(ctx context.Context) error {
+			_, err := r.bed.StrandOn(r.device).Run(ctx, client.Transaction{SQL: strings.Join(script, ";")})
+			return err
+		},
+		r.expect(r.plain.payments, `SELECT count(*) FROM ledger WHERE rowid <= 0 AND (SELECT sql LIKE '%CHECK%' FROM sqlite_schema WHERE name = 'ledger')`),
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/load"
 )
 
-// Half the database is old payments, and half is messages. These are their sizes on disk, indexes included.
+// The database is old payments and messages. These are their sizes on disk, indexes included.
 const paymentBytes, messageBytes = 146, 432
 
 // plain is the database in an ordinary file. It founds the strand, gives the right answers, and sets the pace for reads.
@@ -28,12 +28,13 @@ func (p *plain) oldPaymentID(i int64) string {
 	return load.ID{uint64(i) * ((1<<64 - 1) / uint64(p.payments)), uint64(i) * stir}.String()
 }
 
-func makePlain(ctx context.Context, path string, bytes int64, random *rand.Rand) (*plain, error) {
+func makePlain(ctx context.Context, path string, bytes, messagesPercent int64, random *rand.Rand) (*plain, error) {
 	db, err := sqlite3.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	p := &plain{db: db, statements: map[string]*sqlite3.Stmt{}, payments: bytes / 2 / paymentBytes, messages: bytes / 2 / messageBytes}
+	inMessages := bytes * messagesPercent / 100
+	p := &plain{db: db, statements: map[string]*sqlite3.Stmt{}, payments: (bytes - inMessages) / paymentBytes, messages: inMessages / messageBytes}
 	db.SetInterrupt(ctx)
 	tables, indexes := "PRAGMA synchronous=OFF; BEGIN; CREATE TABLE message(id INTEGER PRIMARY KEY, author INTEGER, body TEXT);", ""
 	for _, s := range economy.Schema() {

@@ -34,6 +34,8 @@ type Scenario struct {
 	Chores []string
 	// Since is how many payments follow the mistake that is undone.
 	Since int
+	// Messages is the percentage of each strand that its largest table takes.
+	Messages int
 	// RelayMbit, unless 0, sends all traffic through a relay of that bandwidth.
 	RelayMbit int
 	// Profiles, if set, is a folder for a CPU profile of the leader during each chore.
@@ -157,7 +159,7 @@ func (r *run) found(ctx context.Context, bytes int64) (err error) {
 	r.log = log.New(log.Writer(), fmt.Sprint(bytes/1e6, " MB: "), log.Flags()|log.Lmsgprefix)
 	r.log.Print("making the database")
 	path := filepath.Join(r.env.Dir, "plain.db")
-	if r.plain, err = makePlain(ctx, path, bytes, r.env.Random(0)); err != nil {
+	if r.plain, err = makePlain(ctx, path, bytes, int64(min(max(r.Messages, 1), 99)), r.env.Random(0)); err != nil {
 		return err
 	}
 	o := devnet.Options{Dir: filepath.Join(r.env.Dir, "network"), Program: r.env.Program, Relays: 1, Storage: 1, From: path}

@@ -19,8 +19,8 @@ import (
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
-	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/replication/quota"
+	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
 )

@@ -48,6 +48,8 @@ type conn struct {
 	outdated bool
 	// builds are those of the Writer that is using the connection.
 	builds []*IndexBuild
+	// fence is that Writer's, while it runs a program.
+	fence *fence
 	// recording says that the Writer wants each transaction's rows.
 	recording bool
 

@@ -56,8 +56,6 @@ type Budget struct {
 	SlowErasures SlowErasures
 	// Parts has those that a restore names.
 	Parts Parts
-
-	fence *fence // the Writer's
 }
 
 // Outcome is the verdict on one program.

@@ -85,7 +85,7 @@ func (c *conn) beginBefore(s *sqltext.Shape) error {
 }
 
 func (c *conn) commit() error {
-	if c.fenced = c.budget.fence.stops(c); c.fenced {
+	if c.fenced = c.fence.stops(c); c.fenced {
 		return errFenced
 	}
 	if err := c.loadDumpedTables(); err != nil {

@@ -109,8 +109,9 @@ func (w *Writer) runOnce(ctx context.Context, env programs.Env, program []byte, 
 	if err := w.connect(); err != nil {
 		return Outcome{Err: err}
 	}
-	b.fence, w.conn.fenced = w.fence, false
+	w.conn.fence, w.conn.fenced = w.fence, false
 	o := w.conn.runProgram(ctx, env, program, false, b, known)
+	w.conn.fence = nil
 	if errors.Is(o.Err, failure.Conflict) && w.conn.graftShowed && b.Indexes != nil {
 		w.settle(false)
 		b.Indexes = nil
