@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -59,12 +60,17 @@ const capShare = 0.9
 
 // newPaydayOf caps no relay if uplink is 0.
 func newPaydayOf(t *testing.T, relays, uplink, members int) *payday {
+	return newPaydayOn(t, slices.Repeat([]int{uplink}, relays), members)
+}
+
+// newPaydayOn has a relay for each uplink.
+func newPaydayOn(t *testing.T, uplinks []int, members int) *payday {
 	const strands = 48
 	p := &payday{
 		T: t, packets: packetnet.New(1), lastIP: netip.MustParseAddr("127.0.0.1"), asleep: make(chan light.Config, strands*members),
 		random: rand.New(rand.NewPCG(1, 1)),
 	}
-	for range relays {
+	for _, uplink := range uplinks {
 		ip := p.newIP(packetnet.Link{Delay: time.Millisecond, Up: uplink})
 		server := must(relay.Start(relay.Config{Dir: t.TempDir(), Listen: ip + ":4710", Sockets: p.packets.Listen, Bandwidth: int64(float64(uplink) * capShare)}))
 		t.Cleanup(func() { server.Close() })

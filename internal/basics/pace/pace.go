@@ -36,6 +36,8 @@ type Pace struct {
 	rate, boost float64
 	// calm counts the intervals in a row with next to no wait.
 	calm int
+	// stood says that the wait was above the target for all of the last one.
+	stood bool
 	// least is the shortest wait since the interval began, in which so many turns have been taken.
 	least time.Duration
 	began time.Time
@@ -43,11 +45,16 @@ type Pace struct {
 
 	// The pace gives turns. Those that are earned are a floor under that.
 	turns, earned float64
-	observedAt    time.Time
+	// most is how many are kept.
+	most       float64
+	observedAt time.Time
 }
 
 // Pressed reports whether turns are limited.
 func (p *Pace) Pressed() bool { return p.boost != 0 }
+
+// Late reports whether the wait stands. Under a pace that works, it seldom does.
+func (p *Pace) Late() bool { return p.stood }
 
 // Observe takes the wait that new work would meet now. It precedes each use, and is due often while there is any wait.
 func (p *Pace) Observe(now time.Time, wait time.Duration) {
@@ -63,14 +70,15 @@ func (p *Pace) Observe(now time.Time, wait time.Duration) {
 		p.least, p.began, p.taken = wait, now, 0
 	}
 	pace := max(max(p.rate, leastRate*p.Least)*p.boost*(1+headroom*float64(Target-wait)/float64(Target)), p.Least)
-	p.turns = min(p.turns+pace*gap.Seconds(), 2+pace*burst.Seconds())
+	p.most = 2 + pace*burst.Seconds()
+	p.turns = min(p.turns+pace*gap.Seconds(), p.most)
 }
 
 // steer ends an interval.
 func (p *Pace) steer(length time.Duration) {
 	p.rate += (float64(p.taken)/length.Seconds() - p.rate) * min(float64(length)/float64(memory), 1)
-	switch {
-	case p.least > Target:
+	switch p.stood = p.least > Target; {
+	case p.stood:
 		p.boost, p.calm = min((1+cmp.Or(p.boost, 2))/2, 1.5), 0
 	case p.least > Target/3:
 		p.calm = 0
@@ -89,8 +97,8 @@ func (p *Pace) Earn(part float64) { p.earned = min(p.earned+part, mostEarned) }
 // Take uses a turn, if there is one.
 func (p *Pace) Take() bool { return p.take(1) }
 
-// TakeSpare is Take for work that yields to any other. It succeeds only if turns have lately gone unused.
-func (p *Pace) TakeSpare() bool { return p.take(2) }
+// TakeSpare is Take for work that yields to any other. It gets only the turns that would be lost, and so leaves a whole burst.
+func (p *Pace) TakeSpare() bool { return p.take(max(p.most-0.5, 2)) }
 
 func (p *Pace) take(needed float64) bool {
 	if p.Pressed() {

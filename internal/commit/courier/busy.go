@@ -37,6 +37,11 @@ func (m *machine) isBusy(now time.Time, d ids.Device) bool {
 	return now.Sub(m.putOffAt[d]) < timing.Search || now.Before(m.paths.BusyUntil(d))
 }
 
+// isSurelyBusy takes a voter's own word only while it is heard. A relay takes its word back if the voter falls silent.
+func (m *machine) isSurelyBusy(now time.Time, d ids.Device) bool {
+	return now.Before(m.paths.BusyUntil(d)) || m.isBusy(now, d) && now.Sub(m.paths.Heard(d)) < minSilence
+}
+
 // onlyBusy reports whether some voters are busy, and make a majority with those that have answered, however slowly.
 func (m *machine) onlyBusy(now time.Time) bool {
 	busy, answered := 0, 0
@@ -56,7 +61,7 @@ func (m *machine) waitsForBusy(now time.Time, led bool) (waits bool) {
 	for _, d := range council.Devices(m.council) {
 		switch p := m.probed[d]; {
 		case p.round <= m.answers[d].round:
-		case m.isBusy(now, d) && now.Sub(m.timeOf(p.owed)) < timing.RelayWord:
+		case m.isSurelyBusy(now, d) && now.Sub(m.timeOf(p.owed)) < timing.RelayWord:
 			waits = true
 		case !led:
 			return false

@@ -120,6 +120,7 @@ func (m *Mesh) flush(a *awake) {
 		p.serve(now)
 	}
 	m.relays.Tend(now)
+	m.noteRefusals(now)
 	pullAt := m.pull(now)
 	if batch := m.relays.Take(); batch != nil {
 		m.counts.sentPackets += int64(len(batch.Packets))

@@ -88,21 +88,22 @@ type Mesh struct {
 
 	mu sync.Mutex
 	// awake is nil while the device is suspended.
-	awake     *awake
-	directory *directory
-	relays    *relayconn.Set
-	hub       bool
-	metered   bool
-	peers     peerTable
-	sleepers  sleepers
-	budget    session.Budget
-	schedule  schedule
-	calls     handshakes
-	records   records
-	counts    counts
-	own       ownAddresses
-	secrets   secrets
-	visits    visits
+	awake      *awake
+	directory  *directory
+	relays     *relayconn.Set
+	fellowship fellowship
+	hub        bool
+	metered    bool
+	peers      peerTable
+	sleepers   sleepers
+	budget     session.Budget
+	schedule   schedule
+	calls      handshakes
+	records    records
+	counts     counts
+	own        ownAddresses
+	secrets    secrets
+	visits     visits
 	// forwardCap bounds the bytes that are forwarded for all peers.
 	forwardCap *rate.Limiter
 	// asideFor is the strand for whose sake the device stands aside, or zero.

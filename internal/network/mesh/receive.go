@@ -78,7 +78,7 @@ func (m *Mesh) deliver() {
 func (m *Mesh) receiveFrame(now time.Time, at *relayconn.Conn, f hop.Frame) {
 	switch f.Type {
 	case hop.TypeAbsent:
-		if m.absent(at, f); m.peers.byID[f.Device] != nil {
+		if m.absent(now, at, f); m.peers.byID[f.Device] != nil {
 			m.peers.byID[f.Device].visitAbsent(now, at)
 		}
 	case hop.TypeMark:
@@ -205,7 +205,9 @@ func (c *circuit) heard(now time.Time, a *session.Arrival) {
 	if p.retries, p.otherVersion = 0, 0; a.Acknowledged || c.Silence(now) == 0 {
 		p.restraint.since = time.Time{}
 	}
-	p.publish(now, c)
+	if p.publish(now, c); c.Quorum {
+		m.fellowship.heardBy(now, c.route.relay)
+	}
 	c.punch.messages += len(a.Messages)
 	m.counts.refused += int64(a.TooLarge)
 	for _, message := range a.Messages {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/hop"
@@ -18,6 +19,7 @@ type restraint struct {
 	since time.Time
 	// Nothing is to be sent before waitUntil, and little repeated before slowUntil.
 	waitUntil, slowUntil time.Time
+	slowBy               *relayconn.Conn
 	// detoured says that the device has left a relay that made it wait.
 	detoured bool
 	// held says that messages are being kept back, as they last were at heldAt.
@@ -59,7 +61,7 @@ func (m *Mesh) toldToWait(now time.Time, at *relayconn.Conn, f hop.Frame) {
 		return
 	}
 	if at == p.relayInUse() {
-		p.restraint.slowUntil = now.Add(timing.RelayWord)
+		p.restraint.slowUntil, p.restraint.slowBy = now.Add(timing.RelayWord), at
 		p.noteBusy(p.restraint.slowUntil)
 	}
 	if _, ok := p.heed(now, at); !ok {
@@ -70,6 +72,20 @@ func (m *Mesh) toldToWait(now time.Time, at *relayconn.Conn, f hop.Frame) {
 		p.restraint.waitUntil = now.Add(wait)
 		p.noteBusy(p.restraint.waitUntil.Add(timing.ComeBack))
 		m.schedule.now(p)
+	}
+}
+
+// toldOfSilence takes a relay's word that a host answers nobody. That puts a call off. The host may have died, so it is busy no longer.
+func (m *Mesh) toldOfSilence(at *relayconn.Conn, host ids.Device) {
+	p := m.peers.byID[host]
+	if p == nil {
+		return
+	}
+	if p.visit != nil && p.visit.at == at {
+		p.visit.hostSilent = true
+	}
+	if at == p.relayInUse() {
+		p.facts.busyUntil.Store(0)
 	}
 }
 
@@ -89,7 +105,11 @@ func (p *peer) noteBusy(until time.Time) {
 }
 
 // noteAbsent ends all that, since the relay in use has let the device through and the peer is not there.
-func (p *peer) noteAbsent() {
+// A relay that has just had a pressed host's word knows better.
+func (p *peer) noteAbsent(now time.Time, at *relayconn.Conn) {
+	if p.isSlow(now) && at != p.restraint.slowBy {
+		return
+	}
 	p.restraint = restraint{}
 	p.facts.busyUntil.Store(0)
 }
@@ -158,7 +178,9 @@ func (p *peer) heldUntil(now time.Time) (until time.Time, instead *relayconn.Con
 // relayAfter returns the next of the peer's likely relays that could be used now, or nil.
 func (p *peer) relayAfter(now time.Time, at *relayconn.Conn) *relayconn.Conn {
 	relays, _ := p.candidates()
-	relays = slices.DeleteFunc(relays, func(c *relayconn.Conn) bool { return c != at && (c.Down() || now.Before(c.BusyUntil())) })
+	relays = slices.DeleteFunc(relays, func(c *relayconn.Conn) bool {
+		return c != at && (c.Down() || now.Before(c.BusyUntil()) || p.visit != nil && slices.Contains(p.visit.absentAt, c))
+	})
 	if relays = relays[:min(len(relays), likelyRelays)]; len(relays) > 0 {
 		if next := relays[(slices.Index(relays, at)+1)%len(relays)]; next != at {
 			return next

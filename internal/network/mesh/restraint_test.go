@@ -156,3 +156,54 @@ func TestADeviceThatAFullRelayRefusesTriesOneOtherAndThenWaits(t *testing.T) {
 		})
 	}
 }
+
+func TestAHostThatDiesWhileItIsSaidToBeSlowIsSoonBusyNoLonger(t *testing.T) {
+	inParish(t, func(p *parish) {
+		p.SetLink(hubHost, packetnet.Link{Loss: 1})
+		p.phone.Send(p.hub.id, link.Message{Lane: link.Early, Letter: true, Data: []byte("?probe")})
+		time.Sleep(time.Millisecond)
+		p.phone.fromRelay(p.home(), hop.Frame{Type: hop.TypeWait, Device: p.hub.id, Body: hop.WaitBody(0)})
+		for i := range 2 * 4 { // these stand for the crowd, by which a relay finds that a host is silent
+			time.Sleep(50 * time.Millisecond)
+			p.phone.Send(p.hub.id, link.Message{Lane: link.Early, Letter: true, Data: []byte{'?', byte(i)}})
+		}
+		if time.Sleep(4 * phoneDelay); p.phone.BusyUntil(p.hub.id).After(time.Now()) {
+			p.Error("it still counts as busy")
+		}
+	})
+}
+
+func TestAVisitorThatFullRelaysIgnoreWaitsAndTriesNothingElse(t *testing.T) {
+	inParish(t, func(p *parish) {
+		var sent atomic.Int64
+		refused := map[netip.AddrPort]bool{}
+		p.SetFilter(func(from, to netip.AddrPort, packet []byte) bool {
+			if from.Addr().String() != phoneHost(0) {
+				return true
+			}
+			if up, _ := hop.ParseUp(packet); !refused[to] {
+				go p.Inject(to, from, hop.Refusal{Reason: hop.Busy, RetrySeconds: 1, Counter: up.Counter}.Append(nil, up.Conn))
+			}
+			refused[to] = true
+			sent.Add(1)
+			return false
+		})
+		for i := range 40 {
+			if i%10 == 0 {
+				p.phone.Send(p.hub.id, link.Message{Lane: link.Early, Letter: true, Key: 1, Data: []byte("?probe")})
+			}
+			time.Sleep(link.RepeatAfter(0))
+			p.phone.Repeat(p.hub.id)
+			calls := locked(p.phone.device, func() bool { return p.phone.peers.byID[p.hub.id].mustCall })
+			if busy := p.phone.BusyUntil(p.hub.id).After(time.Now()); calls || !busy {
+				p.Fatalf("after %d repeats, calling = %v and busy = %v", i, calls, busy)
+			}
+		}
+		if sent.Load() > 20 {
+			p.Errorf("it sent %d packets in 8 s", sent.Load())
+		}
+		p.SetFilter(nil)
+		time.Sleep(timing.RelayWord)
+		p.within(time.Second, p.probe())
+	})
+}

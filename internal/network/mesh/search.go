@@ -169,7 +169,7 @@ func (p *peer) endRound(now time.Time, hasRelays bool) {
 }
 
 // absent takes a relay's word that a packet could not be passed on.
-func (m *Mesh) absent(at *relayconn.Conn, f hop.Frame) {
+func (m *Mesh) absent(now time.Time, at *relayconn.Conn, f hop.Frame) {
 	way := route{relay: at, conn: f.Conn}
 	p := m.peers.byRoute[way]
 	if f.Device != (ids.Device{}) {
@@ -189,7 +189,7 @@ func (m *Mesh) absent(at *relayconn.Conn, f hop.Frame) {
 				p.search.denials++
 			}
 			p.search.asked = append(p.search.asked, at)
-			p.noteAbsent()
+			p.noteAbsent(now, at)
 			p.flags &^= session.Hub // if it still is one, its next packet will say so
 		}
 		m.schedule.now(p)

@@ -257,7 +257,7 @@ func (p *peer) visitAbsent(now time.Time, at *relayconn.Conn) {
 		return
 	}
 	v.absentAt = append(v.absentAt, at)
-	p.noteAbsent()
+	p.noteAbsent(now, at)
 	if wasHub := p.flags&session.Hub != 0; wasHub && len(v.absentAt) == 1 && p.queue.Len(now) == 0 {
 		return
 	}
@@ -265,13 +265,6 @@ func (p *peer) visitAbsent(now time.Time, at *relayconn.Conn) {
 		p.abandonVisit(now)
 	} else {
 		p.sendRepeat(now)
-	}
-}
-
-// toldOfSilence takes a relay's word that a host answers nobody. It vouches for nothing, and only puts a call off.
-func (m *Mesh) toldOfSilence(at *relayconn.Conn, host ids.Device) {
-	if p := m.peers.byID[host]; p != nil && p.visit != nil && p.visit.at == at {
-		p.visit.hostSilent = true
 	}
 }
 

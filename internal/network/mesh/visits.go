@@ -57,7 +57,11 @@ func (m *Mesh) tendVisits(now time.Time) (due time.Time) {
 		m.counts.resentBytes += int64(len(e.packet))
 		m.send(now, nil, e.way, hop.Bulk, e.packet)
 	}
-	if !now.Before(vs.reserveAt) {
+	switch {
+	case vs.reserveAt.IsZero() || now.Before(vs.reserveAt):
+	case m.relays.InCrowd(now): // it is still awake only because it has been kept waiting
+		vs.reserveAt = now.Add(unreservedFor)
+	default:
 		m.reserve()
 	}
 	return timing.Earlier(due, vs.reserveAt)

@@ -43,13 +43,13 @@ func (s *shaper) crowdWait() time.Duration {
 	return time.Duration(3 * bytes / s.rate * float64(time.Second))
 }
 
-func (s *shaper) isPressed() bool {
+func (s *shaper) isLate() bool {
 	if s == nil {
 		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.pace.Pressed()
+	return s.pace.Late()
 }
 
 // takeTurn reports whether the link has room for one more visit.
@@ -63,6 +63,7 @@ func (s *shaper) takeTurn(now time.Time, yields bool) bool {
 }
 
 // admits decides on a packet. If it refuses, it reports whether to say so, which it does once for a flight.
+// A newcomer that yields expects a refusal, and takes silence for one. Otherwise a crowd's refusals alone would fill the link.
 func (s *shaper) admits(now time.Time, g *guest, frames []byte) (ok, tell bool) {
 	if s == nil || g.storage.Load() {
 		return true, false
@@ -70,14 +71,14 @@ func (s *shaper) admits(now time.Time, g *guest, frames []byte) (ok, tell bool) 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	barredFor := now.Sub(g.barredAt).Abs()
-	asks, yields := g.enteredAt.IsZero(), barredFor < timing.Search
+	asks, yields := g.enteredAt.IsZero(), false
 	for f := range hop.Frames(frames) {
 		if f.SaysStorage() {
 			g.enteredAt = now
 			return true, false
 		}
-		if f.IsAsk() {
-			asks, yields = true, yields || f.Yields()
+		if f.IsAsk() || f.Type == hop.TypePing {
+			asks, yields = asks || f.IsAsk(), yields || f.Yields()
 		}
 	}
 	switch {
@@ -88,12 +89,12 @@ func (s *shaper) admits(now time.Time, g *guest, frames []byte) (ok, tell bool) 
 		return true, false
 	case barredFor < timing.PingGap: // the packets of one flight fare alike
 		return false, false
-	case s.takeTurn(now, yields):
+	case s.takeTurn(now, yields || barredFor < timing.Search):
 		g.enteredAt = now
 		return true, false
 	}
 	g.barredAt = now
-	return false, true
+	return false, !yields || !g.enteredAt.IsZero() || !g.salted.Load()
 }
 
 // admitStream precedes a TLS handshake.

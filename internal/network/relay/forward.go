@@ -172,7 +172,7 @@ func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool
 			Counter: uint32(up.Counter), Received: g.received.Load(), Sent: g.sent.Load(),
 			FullReceived: g.fullReceived.Load(), FullSent: g.fullSent.Load(),
 		}
-		t.send(g, new(tally.Frame(t.scratch[:0])))
+		t.sendAtOnce(g, tally.Frame(t.scratch[:0]))
 	}
 	if owesStatus {
 		t.status(g, stamp, up.Kind == hop.KindHello)
@@ -198,7 +198,7 @@ func (t *turn) forward(from *guest, f *hop.Frame, p *datagram.Packet) {
 		if t.registry.hasTurnedAway(t.now) || t.leaving.Load() || t.bans.has(f.Device) {
 			f.Body[0] = 1
 		}
-		t.send(from, f)
+		t.sendAtOnce(from, *f)
 		return
 	}
 	if f.ToStorage {
@@ -344,6 +344,11 @@ func (t *turn) request(g *guest, body []byte, counter uint64) {
 	}
 }
 
+// reply has a phone's records wait for payments. They are large, and a crowd that is late looks its voters up.
 func (t *turn) reply(g *guest, body []byte) {
-	t.offer(g, g, &hop.Frame{Type: hop.TypeReply, Class: hop.Live, Body: body})
+	class := hop.Feed
+	if g.storage.Load() {
+		class = hop.Live
+	}
+	t.offer(g, g, &hop.Frame{Type: hop.TypeReply, Class: class, Body: body})
 }

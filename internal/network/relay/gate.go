@@ -78,7 +78,9 @@ type host struct {
 	// wasSilent says that asks have been dropped for that. It last spoke again at presumedAt.
 	wasSilent  bool
 	presumedAt time.Time
-	line       line
+	// silentAt, in Unix nanoseconds, is when it was last found silent. It needs no lock.
+	silentAt atomic.Int64
+	line     line
 }
 
 func (h *host) isPressed(now time.Time) bool {
@@ -100,6 +102,9 @@ func (t *turn) standsStill(g *guest) bool {
 	}
 	g.unanswered++
 	g.wasSilent = t.isSilent(g) || g.wasSilent // though its grant has lapsed meanwhile
+	if g.wasSilent {
+		g.silentAt.Store(t.now.UnixNano())
+	}
 	return g.wasSilent
 }
 
@@ -142,6 +147,9 @@ func (g *guest) visitTo(to *guest, now time.Time) *visit {
 
 // pass offers a frame, unless it is an ask that must wait for a host's credit, or has been refused.
 func (t *turn) pass(from, to *guest, f *hop.Frame, asks bool, source fairshare.Source) {
+	if f.Class == hop.Quorum && to.silentAt.Load() > to.heard.Load() {
+		f.Class = hop.Bulk // if it has died, its fellows' resends would take the link from the living
+	}
 	if !to.storage.Load() || !to.salted.Load() || !asks && !to.isPressed(t.now) {
 		t.offer(from, to, f)
 		return
@@ -162,7 +170,8 @@ func (t *turn) pass(from, to *guest, f *hop.Frame, asks bool, source fairshare.S
 		t.offer(from, to, f)
 	case !t.now.Before(v.awayUntil) && t.standsStill(to):
 		t.metrics.dropped[f.Class].Inc()
-		if f.Yields() && from.salted.Load() { // most have done without the host by then
+		// Most do without the host. One that it has had may be waiting for it, in the belief that it is only busy.
+		if (f.Yields() || v.open) && from.salted.Load() {
 			t.offer(to, from, &hop.Frame{Type: hop.TypeSilent, Class: hop.Live, Device: to.Device})
 		}
 		return
@@ -184,7 +193,7 @@ func (t *turn) pass(from, to *guest, f *hop.Frame, asks bool, source fairshare.S
 		v.held = append(v.held, held)
 		t.serveLine(to)
 	}
-	isSlow := pressed || to.silentFor(t.now) < timing.GrantLife && t.shaper.isPressed() // nobody speaks for a dead host
+	isSlow := pressed || to.silentFor(t.now) < timing.GrantLife && t.shaper.isLate() // nobody speaks for a dead host
 	if isSlow && t.now.Sub(v.slowedAt) > timing.RelayWord/2 && v.awayUntil.IsZero() {
 		v.slowedAt = t.now
 		t.tellToWait(v, 0)

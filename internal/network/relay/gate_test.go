@@ -334,3 +334,52 @@ func TestAFullLinkDoesNotCallADeadHostSlow(t *testing.T) {
 		}
 	})
 }
+
+// fill has the link's pace admit nobody for a moment.
+func (r *rig) fill() {
+	r.shaper.mu.Lock()
+	defer r.shaper.mu.Unlock()
+	for ago := time.Second; ago >= 0; ago -= 50 * time.Millisecond {
+		r.shaper.pace.Observe(time.Now().Add(-ago), time.Second)
+	}
+	for r.shaper.pace.Take() {
+	}
+}
+
+func TestAFullLinkSpendsNoRefusalOnThoseWhoComeBack(t *testing.T) {
+	withRelay(t, Config{Bandwidth: 50_000}, func(t *testing.T, r *rig) {
+		h, v := r.host("host"), r.visitor("phone")
+		for _, class := range []hop.Class{hop.Live, hop.Feed, hop.Live} {
+			time.Sleep(time.Second)
+			r.fill()
+			f := h.call()
+			f.Class = class
+			if v.offer(f); len(h.callers()) > 0 || v.wasRefused(hop.Busy) == f.Yields() {
+				t.Errorf("an ask of class %v was let in, or answered wrongly", class)
+			}
+		}
+	})
+}
+
+func TestFramesForASilentVoterYieldToPayments(t *testing.T) {
+	withRelay(t, Config{Bandwidth: 1 << 20}, func(t *testing.T, r *rig) {
+		h, fellow := r.host("host"), r.host("fellow")
+		h.send(fellow.call())
+		entry := h.call()
+		entry.Class = hop.Quorum
+		for _, want := range []hop.Class{hop.Bulk, hop.Quorum} {
+			for i := range 2 * silentAsks {
+				r.visitor(i).offer(h.call())
+				time.Sleep(nudgeAfter)
+			}
+			if want == hop.Quorum {
+				h.ping(true)
+			}
+			h.take()
+			fellow.send(entry)
+			if frames, _ := h.take(); len(frames) != 1 || frames[0].Class != want {
+				t.Errorf("it got %+v, and not one frame of class %v", frames, want)
+			}
+		}
+	})
+}

@@ -163,6 +163,7 @@ func (c *Conn) write(now time.Time, f *hop.Frame) {
 	p := &batch.Packets[c.packet-1]
 	f.Asks = f.Asks && p.Data[0] == hop.Salted
 	p.Data, c.sentAt = f.Append(p.Data), now
+	c.expectRefusal(now, f)
 }
 
 func (c *Conn) startPacket(now time.Time, batch *datagram.Batch, first *hop.Frame) bool {
@@ -227,7 +228,7 @@ func (c *Conn) takeLeave(now time.Time) {
 func (c *Conn) close(now time.Time) {
 	c.takeLeave(now)
 	c.active, c.confirmed, c.standing, c.held, c.pings = false, false, hop.Unreserved, nil, 0
-	c.unansweredSince, c.talliedAt, c.losing, c.quiet = time.Time{}, time.Time{}, losing{}, quiet{}
+	c.unansweredSince, c.refusalAt, c.talliedAt, c.losing, c.quiet = time.Time{}, time.Time{}, time.Time{}, losing{}, quiet{}
 	c.dropStream()
 }
 
@@ -253,7 +254,8 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 	}
 	c.unmeasured++
 	if serial.Counter > c.highest {
-		c.highest, c.heardAt, c.confirmed, c.passWorks, c.busy = serial.Counter, now, true, true, 0
+		c.highest, c.heardAt, c.confirmed, c.passWorks = serial.Counter, now, true, true
+		c.noteRoom()
 	}
 	judged, news := false, false
 	for f := range hop.Frames(frames) {

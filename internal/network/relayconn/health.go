@@ -45,8 +45,11 @@ type health struct {
 	visiting bool
 	restEnd  time.Time
 
-	busy      int
-	busyUntil time.Time
+	// The relay has had no room so many times in a row. refusalAt, unless zero, is when its silence will mean that again.
+	busy                 int
+	busyUntil, refusalAt time.Time
+	// silentlyBusy says that it has not said so, and may only be far away.
+	silentlyBusy bool
 }
 
 // Down reports whether the relay has failed, and has not answered in time since.
@@ -132,7 +135,7 @@ func (c *Conn) ReachedAt() time.Time { return c.reachedAt }
 
 // Check makes sure that the relay still answers, unless it just has or is being asked already.
 func (c *Conn) Check(now time.Time) {
-	due := c.pings == 0 && !now.Before(c.busyUntil) && (!c.confirmed || now.Sub(c.answeredAt) > timing.PingGap/2)
+	due := c.pings == 0 && !now.Before(c.busyUntil) && !c.awaitsRoom(now) && (!c.confirmed || now.Sub(c.answeredAt) > timing.PingGap/2)
 	if due && (!c.active || c.set.Retries.Spend(now)) {
 		c.paid, c.visiting = c.active, false
 		c.ping(now)
@@ -187,7 +190,11 @@ func (c *Conn) ping(now time.Time) {
 		c.checkAt, c.askedFrom = now, c.counter
 	}
 	c.pingAt, c.unmeasured, c.isQuiet = now, 0, false
-	c.write(now, new(hop.Ping{Reserve: c.wanted, Spare: c.spare, Storage: c.set.storage, Stamp: c.set.stamp(now), Challenge: c.challenge}.Frame()))
+	f := hop.Ping{Reserve: c.wanted, Spare: c.spare, Storage: c.set.storage, Stamp: c.set.stamp(now), Challenge: c.challenge}.Frame()
+	if c.busy > 0 && c.mayBeBarred(now) {
+		f.Class = hop.Feed // it yields
+	}
+	c.write(now, &f)
 	c.considerStream(now)
 	if c.wantsTally() {
 		c.write(now, &hop.Frame{Type: hop.TypePing})
@@ -283,6 +290,7 @@ func (c *Conn) refused(now time.Time, version uint8, r hop.Refusal) {
 			c.ping(now)
 		}
 	case hop.Busy:
+		c.set.barredAt, c.silentlyBusy = now, false
 		c.wait(now, min(time.Duration(r.RetrySeconds)*time.Second, timing.RelayWord))
 	case hop.WrongPass:
 		c.passWorks = false
@@ -320,6 +328,40 @@ func (s *Set) TakeRefused() (refused bool) {
 
 // BusyUntil is when a relay that has had no room may be used again.
 func (c *Conn) BusyUntil() time.Time { return c.busyUntil }
+
+// mayBeBarred reports whether the device is outside this relay, and has lately found one full.
+func (c *Conn) mayBeBarred(now time.Time) bool {
+	return !c.confirmed && !c.set.storage && now.Sub(c.set.barredAt) < timing.GiveUp
+}
+
+// awaitsRoom reports whether a ping would only take a payer's turn.
+func (c *Conn) awaitsRoom(now time.Time) bool {
+	return c.active && !c.kept() && c.held == nil && c.mayBeBarred(now)
+}
+
+// expectRefusal follows a frame. A full relay tells only fresh newcomers that it is, and ignores those that come back.
+func (c *Conn) expectRefusal(now time.Time, f *hop.Frame) {
+	if f.Yields() && c.mayBeBarred(now) && c.refusalAt.IsZero() {
+		c.refusalAt = now.Add(timing.PingGap)
+		c.set.wakeAt(c.refusalAt)
+	}
+}
+
+// presumeRefusal takes the silence for one if it has lasted, and returns when it will have.
+func (c *Conn) presumeRefusal(now time.Time) time.Time {
+	if !c.refusalAt.IsZero() && !now.Before(c.refusalAt) {
+		c.refusalAt, c.silentlyBusy = time.Time{}, c.silentlyBusy || !now.Before(c.busyUntil)
+		c.wait(now, timing.RelayWord/2)
+	}
+	return c.refusalAt
+}
+
+// noteRoom follows any packet from the relay that is no refusal.
+func (c *Conn) noteRoom() {
+	if c.busy, c.refusalAt = 0, (time.Time{}); c.silentlyBusy {
+		c.busyUntil, c.silentlyBusy = time.Time{}, false
+	}
+}
 
 // wait keeps the device's place in a crowd. Trying other relays would only spread the crowd to them.
 func (c *Conn) wait(now time.Time, about time.Duration) {

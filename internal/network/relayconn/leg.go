@@ -37,8 +37,9 @@ type leg struct {
 	// scar is the most that an ailment has added to the wait, and lossScar the same for one with no queue. They are faded as of scarredAt.
 	scar, lossScar time.Duration
 	scarredAt      time.Time
-	// jammedAt is when the relay last said that voters' frames queue for its cap.
+	// jammedAt is when the relay last said that voters' frames queue for its cap, and jam for how long.
 	jammedAt time.Time
+	jam      time.Duration
 	// reviewAt is when the leg will next be looked at, and reviewer the index of the session that will.
 	reviewAt time.Time
 	reviewer uint32
@@ -102,12 +103,21 @@ func (c *Conn) HasFaredAsWell(now time.Time, other *Conn) bool {
 // noteJam leaves a scar, so that the leg draws no circuit by its quick pings.
 func (l *leg) noteJam(now time.Time, body []byte) {
 	if wait, ok := hop.ParseWait(body); ok {
-		l.jammedAt, l.scar, l.lossScar, l.scarredAt = now, max(l.scarAt(now), wait), l.faded(now, l.lossScar), now.Round(0)
+		l.jammedAt, l.jam = now, wait
+		l.scar, l.lossScar, l.scarredAt = max(l.scarAt(now), wait), l.faded(now, l.lossScar), now.Round(0)
 	}
 }
 
 // Jammed reports whether voters' frames have queued at the relay within some time.
 func (c *Conn) Jammed(now time.Time, within time.Duration) bool { return now.Sub(c.jammedAt) < within }
+
+// Jam is how long they queue there now, or 0.
+func (c *Conn) Jam(now time.Time) time.Duration {
+	if !c.Jammed(now, 2*timing.Jam) {
+		return 0
+	}
+	return c.jam
+}
 
 func (l *leg) hurt(now time.Time, by time.Duration) {
 	l.scar, l.lossScar, l.scarredAt = max(l.scarAt(now), by), l.faded(now, l.lossScar), now.Round(0)

@@ -83,8 +83,9 @@ type Set struct {
 	lapse
 	pulling
 	// crowdedAt is when a relay that had not failed last told the device to wait.
-	crowdedAt time.Time
-	refused   bool
+	// barredAt is when one last said that its own link was full.
+	crowdedAt, barredAt time.Time
+	refused             bool
 	// udpAt is when a relay last answered by UDP on this network. udpBlocked says that lately they have only by TCP.
 	udpAt      time.Time
 	udpBlocked bool
@@ -266,6 +267,7 @@ func (s *Set) Tend(now time.Time) {
 		s.due = time.Time{}
 		for _, c := range s.tended {
 			s.wakeAt(c.sendEcho(now))
+			s.wakeAt(c.presumeRefusal(now))
 			s.wakeAt(c.tend(now, together))
 		}
 		if together {
@@ -311,6 +313,8 @@ func (c *Conn) tend(now time.Time, keepalives bool) time.Time {
 	case c.down && c.kept():
 		pingAt = timing.Earlier(c.retryAt(c.needed), c.visitAt())
 	case c.down || (c.isQuiet || !c.active) && !c.kept():
+		return closeAt
+	case c.awaitsRoom(now):
 		return closeAt
 	case !c.confirmed:
 		pingAt = now
