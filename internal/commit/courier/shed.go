@@ -197,6 +197,10 @@ func (m *machine) returnToLine(now time.Time, d *delivery) {
 // forgetQueue follows a change of leader. The last one was probably replaced for being slow, and its queue went with it.
 func (m *machine) forgetQueue(now time.Time) {
 	m.shedding, m.heldUntil = shedding{}, time.Time{}
+	clear(m.callers.lost[:])
+	for _, o := range m.lingering { // they wait in no queue now, and no answer will come for them
+		m.release(now, o)
+	}
 	m.window.reopen(now)
 }
 

@@ -180,9 +180,9 @@ func (w *window) pauseOver(now time.Time) time.Time {
 	return w.resumedAt.Add(w.newest.total())
 }
 
-// reopen makes room for the load that the device had when its verdicts were last prompt. A flood gets no more than that.
+// reopen makes room for the load that the device had when its verdicts were last prompt, or that a new device gets. A flood gets no more.
 func (w *window) reopen(now time.Time) {
-	w.size = max(w.size, w.steadiness.inFlight(2*w.quickestRound))
+	w.size = max(w.size, firstWindow, w.steadiness.inFlight(2*w.quickestRound))
 	w.newest, w.period, w.periodBegan, w.movedAt = wait{}, period{mostUsed: w.used}, now, now
 	w.overloadAt, w.congestedSince, w.drainedAt, w.measuring = time.Time{}, time.Time{}, time.Time{}, false
 }
