@@ -41,7 +41,9 @@ func (p *Panel) gainOver(now time.Time, leader int) time.Duration {
 	gain := p.compare(now, leader, p.self, toChallenge)
 	wasBehind := func(r *round) bool { return duration(r.figures(leader).GetLateUs()) > leastGain }
 	switch {
-	case gain == 0 || !slices.ContainsFunc(p.rounds, wasBehind):
+	case gain == 0 || p.mayBeRerouted(now, leader):
+		return 0
+	case !slices.ContainsFunc(p.rounds, wasBehind):
 		return gain
 	case gain < 2*uneven*p.monitor.arrears.lately(now) && p.monitor.arrears.lately(now) > leastGain: // lateness counts twice in a wait
 		return 0
