@@ -781,3 +781,9 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | Test | Why | Verdict |
 |---|---|---|
 | `TestARestoreCarriesMoreRowsThanOneTransactionDoes` demands the restore, its rows and a sound database | It was expected to fail, and its fault is gone. Its data is the same | PENDING |
+
+### The lab's admins and missing lists
+
+| Test | Why | Verdict |
+|---|---|---|
+| In `strandlab faults` an admin whom a recovery refuses for a missing list adds the `--lost` that it names. In the simulator an only voter does so for its own list | Both roll relays back, after which no list comes. The recovery used to go on by itself there, and the checker demands the same of its result | PENDING |

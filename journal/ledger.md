@@ -199,6 +199,8 @@ Taking its emptied backlog as proof was weighed again. A machine can be paused w
 
 It rests on the strand's clock not having been a month ahead in the commits that were lost, as a recovery's first position does.
 
+On the real programs, with both builds' least key life cut to 2 s, three voters of a54737ec were upgraded in turn, with and without a history. An old phone with no copy that had slept through the rise was refused once. After one read it paid three times, and again after a restart. One with a copy paid after a read, and one that had stayed awake at once.
+
 The model has 120 more seeds, whose phones hear of positions that the strand then gives out again. With the old rule planted, it finds a write that ran twice 17 times (`rollback-places-an-old-phone`), and 21 times if an upgraded phone's own clock is trusted. The two plants of backlogs are found 22 and 15 times.
 
 ## Costs

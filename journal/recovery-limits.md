@@ -159,7 +159,7 @@ A refusal was weighed for the second. But every strand whose relays or voters ar
 | 5 | 22 MB | 0 | 31 MB | 0.2 s |
 | 15 | 31 MB | 21% | 45 MB | 0.26 s |
 
-**Left as it is.**
+**Left as it was then,** and [taken up later](#a-missing-list-refuses).
 
 - A few large hosts get only three quarters of the room, and a deleted strand's list stays for 400 days. Such a pool needs more than three relays.
 - Lists are filed again amid the records by which hosts are found, so the last of those comes about twice as late.
@@ -186,6 +186,10 @@ A newcomer that joins through a keeper shows that the voter was connected there,
 The only other way is to prevent the first run, by having an admission wait for the keepers. That would stop joins on a LAN and at old or full relays, and would save no commit: those that the newcomer would have held are then on the lost voters alone. As it is, the newcomer at least saves them to a file. It was not built.
 
 **The thief's strangers.** Not reading the list of a device that `--remove` names would lose honest newcomers unasked, if it was the only voter. So it is read, and stops the recovery once. When `--lost` names any stranger, that list counts only for those whom `--trust` names, and the result says so.
+
+**Room.** Since a full relay now stops a recovery, its room for lists went from 64 MB to 192. Three hosts of 25,000 strands with two pages each had 62% of their pages refused, and now none (`TestOneRelayHasRoomForTheListsOfThreeFullHosts`). Their file has 117 MB.
+A rewrite of that held the board's lock throughout. It now only gathers the records there: 0.16 s of 0.27, in one run on busy cores. Receipts for marks still wait for the file, about once a day. A relay that strangers fill in the worst order can hold 128 MB more than before.
+Smaller lists were weighed and not built. A voter can't tell which devices every admin knows, and one list for all of a strand's voters would need a publisher that outlives each of them. A deleted strand's list still stays for 400 days.
 
 ## A thief who keeps the old majority running
 

@@ -22,6 +22,18 @@ func AskedToTrust(refusal error) string {
 	return ""
 }
 
+var askedLost = regexp.MustCompile(`only unknown members hold, add (.*)`)
+
+// AskedToGiveUp returns the ids of the storage devices for want of whose lists of copies a recovery has been refused.
+func AskedToGiveUp(refusal error) []string {
+	if errors.Is(refusal, failure.NoQuorum) {
+		if match := askedLost.FindStringSubmatch(refusal.Error()); match != nil {
+			return strings.Fields(strings.ReplaceAll(match[1], "--lost", ""))
+		}
+	}
+	return nil
+}
+
 // Chooser makes one choice of a history, however many tries that takes.
 type Chooser struct {
 	// Removed is the short id of the one device that only the losing history has removed, or "".

@@ -20,6 +20,11 @@ import (
 func (s *session) recoverOn(ctx context.Context, n *node, key string, lost []string) (strandline.Recovery, error) {
 	for {
 		recovery, err := n.strand.RecoverWith(ctx, strandline.RecoverOptions{RecoveryKey: key, Lost: lost, Trust: n.trusted})
+		if unlisted := check.AskedToGiveUp(err); unlisted != nil && !slices.Contains(lost, unlisted[0]) {
+			s.logf("%s is asked to do without the lists of %v", n.name, unlisted)
+			lost = slices.Concat(lost, unlisted)
+			continue
+		}
 		named := check.AskedToTrust(err)
 		if err == nil {
 			s.checkDonor(ctx, n, recovery)

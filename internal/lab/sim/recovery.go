@@ -113,7 +113,12 @@ func (m *machine) recovers() bool {
 	if c.strand == nil {
 		return false
 	}
-	_, err := c.strand.RecoverWith(c.ctx, strand.RecoverOptions{Trusts: func(ids.Device) bool { return false }})
+	o := strand.RecoverOptions{Trusts: func(ids.Device) bool { return false }}
+	_, err := c.strand.RecoverWith(c.ctx, o)
+	if slices.Equal(check.AskedToGiveUp(err), []string{m.id.String()}) { // its relays have gone back to before its list
+		o.Lost = []ids.Device{m.id}
+		_, err = c.strand.RecoverWith(c.ctx, o)
+	}
 	if check.AskedToTrust(err) != "" {
 		m.world.report(check.Converges, "%s is asked to trust a device, though all are stopped: %v", m.name, err)
 	}

@@ -68,7 +68,7 @@ func (b *Board) file(publisher ids.Device, from fairshare.Source, f Filing, now 
 	if b.entries == nil {
 		b.entries, b.usage, b.room = map[Tag][]entry{}, map[ids.Device]int{}, fairshare.NewRoom(boardBytes)
 		b.lasting = lasting{tags: map[owner][]Tag{}, gatedAt: map[place]struct{}{}, unsaved: map[place]struct{}{}, began: now}
-		b.lasting.marks, b.lasting.larger, b.lasting.gated = newStock(maxMarks), newStock(lastingBytes), newStock(lastingBytes)
+		b.lasting.marks, b.lasting.larger, b.lasting.gated = newStock(maxMarks), newStock(lastingBytes), newStock(gatedBytes)
 	}
 	b.filed++
 	fresh := entry{publisher, from, f.Sealed, now.Add(Lifetime), b.filed}

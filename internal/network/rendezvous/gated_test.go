@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/fairshare"
 )
 
 func TestAGatedRecordGoesOnlyToThoseWhomItNames(t *testing.T) {
@@ -98,4 +99,40 @@ func TestAFullRelayKeepsNoGatedRecordThatItHasRefusedToReplace(t *testing.T) {
 	if found, _ := board.find([]Tag{tag}, now); len(found) > 0 {
 		t.Errorf("it still has %q", found[0].Sealed)
 	}
+}
+
+// withThreeHosts returns a board to which each has offered the lists of 25,000 strands, with two admins and two pages of 15 copies.
+func withThreeHosts() (board *Board, refused int) {
+	key, secret, relay := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Gated(Secret{}), ids.Device{9}
+	p := NewPublisher(key, func(d ids.Device) ids.Device { return d })
+	p.Set(secret, []ids.Device{relay}, secret.Gate(make([]Secret, 2), make([]byte, 15*(len(ids.Device{})+4))), time.Now())
+	_, page := p.take(relay, time.Now())
+	board = new(Board)
+	for n := range uint32(3 * 25_000 * 2) {
+		binary.BigEndian.PutUint32(page[0].Tag[len(gatedPrefix):], n)
+		if !board.File(ids.Device{byte(n % 3)}, fairshare.Source(1+n%3), page[0], time.Now()) {
+			refused++
+		}
+	}
+	return board, refused
+}
+
+func TestOneRelayHasRoomForTheListsOfThreeFullHosts(t *testing.T) {
+	if _, refused := withThreeHosts(); refused > 0 {
+		t.Errorf("it has refused %d pages", refused)
+	}
+}
+
+func BenchmarkRewritingTheListsOfThreeFullHosts(b *testing.B) {
+	board, _ := withThreeHosts()
+	b.Run("locked", func(b *testing.B) {
+		for b.Loop() {
+			board.takeUnsaved(true)
+		}
+	})
+	b.Run("whole", func(b *testing.B) {
+		for b.Loop() {
+			b.SetBytes(int64(len(board.AllLasting())))
+		}
+	})
 }

@@ -29,6 +29,8 @@ const (
 	// and one can always be renewed.
 	markSealed, maxMarks = 256, 250_000
 	lastingBytes         = boardBytes / 8
+	// gatedBytes leaves heavy filers room for three hosts of 25,000 strands with 30 copies each.
+	gatedBytes = boardBytes * 3 / 8
 )
 
 // Lasting returns the secret under which a record is a lasting one.
@@ -157,39 +159,49 @@ func (b *Board) makeRoomToLast(tag Tag, e *entry) bool {
 }
 
 // Changes returns what has happened to the lasting records since the last call, for [Board.Restore].
-func (b *Board) Changes() (log []byte) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for p := range b.lasting.unsaved {
-		log = b.appendSaved(log, p)
-	}
-	clear(b.lasting.unsaved)
-	return log
-}
+func (b *Board) Changes() []byte { return encodeSaved(b.takeUnsaved(false)) }
 
 // AllLasting returns every lasting record, in the form of [Board.Changes].
-func (b *Board) AllLasting() (log []byte) {
+func (b *Board) AllLasting() []byte { return encodeSaved(b.takeUnsaved(true)) }
+
+// takeUnsaved leaves the encoding to its caller, since every filing and search waits for the lock. A record that has been removed is empty.
+func (b *Board) takeUnsaved(withAll bool) (records []savedRecord) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for o, tags := range b.lasting.tags {
-		for _, tag := range tags {
-			log = b.appendSaved(log, place{o.publisher, tag})
+	take := func(p place) {
+		e := b.entryAt(p)
+		records = append(records, savedRecord{p, e.sealed, b.lasting.began.Add(e.expires.Sub(b.lasting.began)).Add(-LastingLifetime)})
+	}
+	places := b.lasting.unsaved
+	if withAll {
+		places = b.lasting.gatedAt
+		for o, tags := range b.lasting.tags {
+			for _, tag := range tags {
+				take(place{o.publisher, tag})
+			}
 		}
 	}
-	for p := range b.lasting.gatedAt {
-		log = b.appendSaved(log, p)
+	records = slices.Grow(records, len(places))
+	for p := range places {
+		take(p)
 	}
 	clear(b.lasting.unsaved)
-	return log
+	return records
 }
 
-// appendSaved adds the record at a place, which is empty if it has been removed.
-func (b *Board) appendSaved(log []byte, p place) []byte {
-	e, start := b.entryAt(p), len(log)
-	expires := b.lasting.began.Add(e.expires.Sub(b.lasting.began))
-	log = binary.BigEndian.AppendUint64(append(append(log, p.publisher[:]...), p.tag[:]...), uint64(max(expires.Unix(), 0)))
-	log = append(binary.BigEndian.AppendUint16(log, uint16(len(e.sealed))), e.sealed...)
-	return binary.BigEndian.AppendUint32(log, crc32.ChecksumIEEE(log[start:]))
+func encodeSaved(records []savedRecord) (log []byte) {
+	size := 0
+	for _, r := range records {
+		size += savedHeader + len(r.sealed) + checksumSize
+	}
+	log = slices.Grow(log, size)
+	for _, r := range records {
+		start, expires := len(log), r.filed.Add(LastingLifetime)
+		log = binary.BigEndian.AppendUint64(append(append(log, r.publisher[:]...), r.tag[:]...), uint64(max(expires.Unix(), 0)))
+		log = append(binary.BigEndian.AppendUint16(log, uint16(len(r.sealed))), r.sealed...)
+		log = binary.BigEndian.AppendUint32(log, crc32.ChecksumIEEE(log[start:]))
+	}
+	return log
 }
 
 // Restore files the records of a saved log that are whole. They are as old as they were at its
