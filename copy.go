@@ -12,10 +12,11 @@ import (
 // fresh reads and live queries run on a storage device, and stale reads and [Strand.Export] fail.
 // It needs a majority, and a device that doesn't store the strand. An open transaction that has given a result ends with
 // [ErrSnapshotExpired], and other calls that are under way with [ErrClosed]. Live queries go on.
+// On a device that has no copy, it deletes any kept views.
 func (s *Strand) DropCopy(ctx context.Context) error {
 	p := s.strand()
 	if p.KeepsNoCopy() {
-		return nil
+		return s.KeepViews(ctx)
 	}
 	return changeOnDisk(ctx, p.node, false, func() error {
 		if err := p.DropCopy(ctx); err != nil {
@@ -23,6 +24,19 @@ func (s *Strand) DropCopy(ctx context.Context) error {
 		}
 		return p.node.Reopen(p.Strand)
 	})
+}
+
+// KeepViews has a device with no copy keep whole views or tables, in place of any that it kept, and returns once they are on
+// its disk. [Stale] reads then run on those, with no network. They follow every commit, as a live query does, and may take 8 MiB in all.
+// If one can't be kept, the earlier ones stay. A view that the member may no longer read is deleted.
+func (s *Strand) KeepViews(ctx context.Context, names ...string) error {
+	return s.strand().Kept().Set(ctx, names)
+}
+
+// Kept returns the names of the views that stale reads can use now, in lower case and in order.
+func (s *Strand) Kept() []string {
+	kept, _, _, _ := s.strand().Kept().Status()
+	return append([]string{}, kept...)
 }
 
 // acrossDrop calls run, and calls it again on the reopened strand whenever dropping the copy has cut it short.

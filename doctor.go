@@ -259,7 +259,7 @@ func describeClock(off time.Duration, other string) string {
 
 // meanwhile says what works without a majority.
 func (s *Strand) meanwhile() string {
-	switch reads, queues := s.strand().ReadsStale(), !s.owner.node().Disk().Exhausted(); {
+	switch reads, queues := s.strand().ReadsStale() || s.strand().Kept().Any(), !s.owner.node().Disk().Exhausted(); {
 	case reads && queues:
 		return " Until then, stale reads and queued writes work."
 	case reads:

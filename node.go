@@ -380,7 +380,7 @@ func (s *Strand) finishJoining(ctx context.Context, l invite.Link, o JoinOptions
 	if o.RecoveryKey != "" { // first, since it may refuse the whole call
 		err = s.removeLost(ctx, l)
 	}
-	if err == nil && o.NoCopy { // the device may have joined before, with a copy
+	if err == nil && o.NoCopy && !s.strand().KeepsNoCopy() { // the device may have joined before, with a copy
 		err = s.DropCopy(ctx)
 	}
 	if err == nil {

@@ -59,7 +59,10 @@ func (s *Strand) sync(ctx context.Context) error {
 	if err := s.drain(ctx); err != nil {
 		return err
 	}
-	return s.catchUp(ctx)
+	if err := s.catchUp(ctx); err != nil {
+		return err
+	}
+	return s.strand().Kept().Refresh(ctx)
 }
 
 // longestSearch outlasts a slow fall back to TCP, and leaves the last search time to end within [timing.Call].

@@ -39,6 +39,8 @@ type Status struct {
 	NoCopy bool `json:"no_copy,omitempty"`
 	// Confined says that its member reads only through select capabilities, so that it can keep none.
 	Confined bool `json:"confined"`
+	// Kept lists the views that stale reads can use: see [Strand.KeepViews]. The position and size are then theirs.
+	Kept []string `json:"kept"`
 	// Checksum is equal on replicas that hold the same state.
 	Checksum string `json:"checksum"`
 	Bytes    int64  `json:"bytes"`
@@ -148,6 +150,10 @@ func (s *Strand) status() Status {
 		status.State = Removed
 	} else if known.Ready && known.CatchUp == nil {
 		status.State = Ready
+	}
+	kept, position, size, warnings := s.strand().Kept().Status()
+	if status.Kept, status.Warnings = append([]string{}, kept...), append(status.Warnings, warnings...); kept != nil {
+		status.Position, status.Bytes = position, size
 	}
 	if !known.Leader.IsZero() {
 		status.Leader = known.Leader.String()

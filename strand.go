@@ -147,7 +147,13 @@ func (s *Strand) Run(ctx context.Context, statements []Statement, opts ...Option
 func (s *Strand) read(ctx context.Context, statements []Statement, o options) (Reply, error) {
 	if s.readsRemotely(o) {
 		// A copy that was begun meanwhile may be older than this answer, and the next read of it would go back.
-		if reply, err := s.readRemotely(ctx, statements); o.remote || s.strand().KeepsNoCopy() {
+		reply, err := s.readRemotely(ctx, statements)
+		if !o.remote && reply.Position != 0 {
+			if lagging := s.strand().Kept().Reach(ctx, reply.Position); lagging != nil {
+				return Reply{}, lagging
+			}
+		}
+		if o.remote || s.strand().KeepsNoCopy() {
 			return reply, err
 		}
 	}
@@ -185,7 +191,7 @@ func (s *Strand) readRemotely(ctx context.Context, statements []Statement) (Repl
 // Describe prepares a statement against the local replica's schema as it is, unless given [Fresh] or [Remote].
 // With no replica it uses a storage device's.
 func (s *Strand) Describe(ctx context.Context, text string, opts ...Option) (Description, error) {
-	if o := gather(opts); !s.strand().HasCopy() && !s.strand().ReadsStale() {
+	if o := gather(opts); !s.strand().HasCopy() && !s.strand().ReadsStale() && (!o.stale || !s.strand().Kept().Any()) {
 		opts = append(slices.Clip(opts), Remote())
 	} else if !o.fresh && !o.remote {
 		opts = append(slices.Clip(opts), Stale())

@@ -23,6 +23,7 @@ import (
 // Watch yields a query's result at once, and again whenever it changes, until ctx ends or after an error.
 // Results come from the local replica, so they are labelled stale. A slow receiver skips to the latest. It takes [WithQueued].
 // On a device that keeps no copy, or is waiting for its first, they are fresh reads on a storage device.
+// If [Strand.KeepViews] has kept all that the query needs, a stale result comes first.
 // A query that asks for the time is run again every second. A result with LacksOwnWrites is followed by one without.
 //
 // Once it has given a result, it waits out an outage, a repair, and a lack of memory or disk. Until then it fails as a read
@@ -147,6 +148,14 @@ func (q *liveQuery) followVoters(ctx context.Context, p *part) error {
 	bound, ended := q.query.bind()
 	if ended != nil {
 		return ended
+	}
+	if !q.patient && p.Kept().Any() {
+		if r, err := q.strand.Query(ctx, q.query, Stale()); err == nil { // otherwise it needs more than is kept
+			if err := q.show(r); err != nil {
+				return err
+			}
+			q.shown = nil // the first fresh result follows, even if it is the same
+		}
 	}
 	take := func(a live.Answer) error {
 		copying := !p.KeepsNoCopy()

@@ -215,6 +215,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Starting in a browser](browser-start.md)
 - [Live queries on a device with no copy](live-queries.md)
 - [Two thousand watchers](many-watchers.md)
+- [Kept views and photos](kept-views.md)
 - [Members who read through views](confined-members.md)
 - [A light device from the full device's parts](light-device.md)
 - [Checking the phone bindings without a phone](android-binding.md)

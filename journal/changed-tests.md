@@ -787,3 +787,8 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | Test | Why | Verdict |
 |---|---|---|
 | In `strandlab faults` an admin whom a recovery refuses for a missing list adds the `--lost` that it names. In the simulator an only voter does so for its own list | Both roll relays back, after which no list comes. The recovery used to go on by itself there, and the checker demands the same of its result | PENDING |
+### Kept views
+
+| Test | Why | Verdict |
+|---|---|---|
+| `TestEveryCallEndsByItsDeadlineWhateverTheDiskDoes` also calls `KeepViews` and `Kept` | It must call every method. Its other calls and limits are the same | PENDING |

@@ -51,3 +51,16 @@ func TestCallRefusesWithACode(t *testing.T) {
 	}
 	equal(t, coins(p.server, "fresh"), 10)
 }
+
+func TestAPhoneKeepsViewsByEitherCall(t *testing.T) {
+	p := startPair(t)
+	wantCode(t, p.phone.KeepViews("jar"), "invalid")
+	check(p.phone.DropCopy())
+	wantCode(t, errOf(p.phoneNode.Call("PUT", jar+"/copy", `{}`)), "invalid")
+	equal(t, field(p.phoneNode, "PUT", jar+"/copy", `{"keep": ["strand_members"]}`, "kept"), "[strand_members]")
+	check(p.phone.KeepViews(" jar, strand_members"))
+	p.phoneNode.Suspend()
+	equal(t, coins(p.phone, "stale"), 10)
+	check(p.phone.KeepViews(""))
+	equal(t, field(p.phoneNode, "GET", jar, "", "kept"), "[]")
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/sql/caps"
 )
 
 // JoinWithoutCopy is [Node.Join] for a phone that is to keep no replica. See [Strand.DropCopy].
@@ -22,3 +23,10 @@ func (s *Strand) DropCopy() error {
 
 // FetchCopy has a phone that keeps no replica start on one. [Strand.WaitReady] waits for it.
 func (s *Strand) FetchCopy() error { return s.node.bounded(s.strand.FetchCopy) }
+
+// KeepViews has a phone with no replica keep some views, whose names are separated by commas, for stale reads.
+// They replace any that it kept, and "" keeps none.
+func (s *Strand) KeepViews(names string) error {
+	_, err := call(s, func(ctx context.Context) (any, error) { return nil, s.strand.KeepViews(ctx, caps.SplitNames(names)...) })
+	return err
+}

@@ -60,14 +60,16 @@ func (f folder) list() ([]string, error) {
 }
 
 // read returns a small file's contents, or nil if there is no such file.
-func (f folder) read(name string) ([]byte, error) {
+func (f folder) read(name string) ([]byte, error) { return f.readUpTo(name, 1<<16) }
+
+func (f folder) readUpTo(name string, limit int64) ([]byte, error) {
 	file, err := f.fs.Open(f.path(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(io.LimitReader(file, 1<<16))
+	data, err := io.ReadAll(io.LimitReader(file, limit))
 	return data, errors.Join(err, file.Close())
 }
 
@@ -84,6 +86,14 @@ func (f folder) write(name string, data []byte) error {
 		return err
 	}
 	return f.sync()
+}
+
+// replace is write, but a crash leaves the file either as it was or whole.
+func (f folder) replace(name string, data []byte) error {
+	if err := f.write(name+".new", data); err != nil {
+		return err
+	}
+	return f.rename(name+".new", name)
 }
 
 // overwrite changes part of a file, which stays the same file.

@@ -11,8 +11,5 @@ func (s *Store) Secrets() []byte {
 
 // KeepSecrets replaces the network's secrets. Only one call may be under way.
 func (s *Store) KeepSecrets(secrets []byte) error {
-	if err := s.folder.write(secretsFile+".new", secrets); err != nil {
-		return err
-	}
-	return s.folder.rename(secretsFile+".new", secretsFile)
+	return s.folder.replace(secretsFile, secrets)
 }

@@ -91,7 +91,7 @@ func (s *Store) open(o Options) (err error) {
 		if s.folder.dir, err = canonical(s.folder.dir); err != nil {
 			return err
 		}
-		for _, name := range []string{keyFile, secretsFile, logFolder, pebbleFolder, damagedFolder, pagesFolder} { // the folder itself may hold others' files
+		for _, name := range []string{keyFile, secretsFile, logFolder, pebbleFolder, damagedFolder, pagesFolder, keptFolder} { // the folder itself may hold others' files
 			secretfile.Narrow(s.folder.path(name))
 		}
 	}

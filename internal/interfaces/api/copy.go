@@ -1,7 +1,22 @@
 package api
 
-import "context"
+import (
+	"context"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
+)
 
 func dropCopy(ctx context.Context, c call) (any, error) { return done, c.strand.DropCopy(ctx) }
 
 func fetchCopy(_ context.Context, c call) (any, error) { return done, c.strand.FetchCopy() }
+
+func keepViews(ctx context.Context, c call, q jsonapi.Keep) (any, error) {
+	if q.Keep == nil {
+		return nil, failure.New(failure.Invalid, `give "keep", a list of views`)
+	}
+	if err := c.strand.KeepViews(ctx, q.Keep...); err != nil {
+		return nil, err
+	}
+	return jsonapi.Kept{Kept: c.strand.Kept()}, nil
+}

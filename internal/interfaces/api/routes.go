@@ -52,6 +52,7 @@ func (s *Server) jsonRoutes() map[string]handler {
 		"GET" + strand + "/watch":      watchQuery,
 		"POST" + strand + "/watch":     with(watch),
 		"POST" + strand + "/copy":      fetchCopy,
+		"PUT" + strand + "/copy":       with(keepViews),
 		"DELETE" + strand + "/copy":    dropCopy,
 		"POST" + strand + "/export":    with(export),
 		"POST" + strand + "/restore":   with(restore),

@@ -87,6 +87,9 @@ func (a *app) showStrand(s strandline.Status, members []strandline.Member) error
 	if s.Migration != nil {
 		table.Add("migration", describeMigration(*s.Migration))
 	}
+	if len(s.Kept) > 0 {
+		table.Add("keeps", strings.Join(s.Kept, ", "))
+	}
 	table.Add("position", fmt.Sprint(s.Position))
 	table.Add("level", fmt.Sprint(s.Level))
 	table.Add("size", humanize.Bytes(uint64(s.Bytes)))

@@ -763,6 +763,8 @@ type Membership struct {
 	// The device keeps no replica, and the one that it had may still have to be deleted.
 	NoCopy    bool `protobuf:"varint,50,opt,name=no_copy,json=noCopy,proto3" json:"no_copy,omitempty"`
 	EraseCopy bool `protobuf:"varint,51,opt,name=erase_copy,json=eraseCopy,proto3" json:"erase_copy,omitempty"`
+	// The views that such a device keeps, in lower case and in order.
+	KeptViews []string `protobuf:"bytes,466,rep,name=kept_views,json=keptViews,proto3" json:"kept_views,omitempty"`
 	// What such a device knows of the roster, as JSON. It is fetched again if it can't be read.
 	Outline []byte `protobuf:"bytes,52,opt,name=outline,proto3" json:"outline,omitempty"`
 	// The history whose voter gave that outline.
@@ -1122,6 +1124,13 @@ func (x *Membership) GetEraseCopy() bool {
 		return x.EraseCopy
 	}
 	return false
+}
+
+func (x *Membership) GetKeptViews() []string {
+	if x != nil {
+		return x.KeptViews
+	}
+	return nil
 }
 
 func (x *Membership) GetOutline() []byte {
@@ -1869,7 +1878,7 @@ const file_strandline_wire_records_proto_rawDesc = "" +
 	"\x06leader\x18\x01 \x01(\fR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x0e\n" +
-	"\x02at\x18\x04 \x01(\x03R\x02at\"\x91\x0e\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\"\xb1\x0e\n" +
 	"\n" +
 	"Membership\x12=\n" +
 	"\vleader_hint\x18\xd2\x01 \x01(\v2\x1b.strandline.wire.LeaderHintR\n" +
@@ -1927,7 +1936,9 @@ const file_strandline_wire_records_proto_rawDesc = "" +
 	"\x0ffallback_relays\x18g \x03(\tR\x0efallbackRelays\x12\x17\n" +
 	"\ano_copy\x182 \x01(\bR\x06noCopy\x12\x1d\n" +
 	"\n" +
-	"erase_copy\x183 \x01(\bR\teraseCopy\x12\x18\n" +
+	"erase_copy\x183 \x01(\bR\teraseCopy\x12\x1e\n" +
+	"\n" +
+	"kept_views\x18\xd2\x03 \x03(\tR\tkeptViews\x12\x18\n" +
 	"\aoutline\x184 \x01(\fR\aoutline\x12'\n" +
 	"\x0foutline_history\x185 \x01(\x04R\x0eoutlineHistory\x12\x1c\n" +
 	"\treplacing\x18F \x01(\tR\treplacing\x12 \n" +

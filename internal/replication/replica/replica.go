@@ -434,7 +434,7 @@ func (r *Replica) Close() error {
 
 // Erase deletes a closed replica from the disk. The caller has recorded that it is to go, and tries again after a failure.
 func Erase(disk *store.Store, strand ids.Strand) error {
-	if err := disk.DropPages(strand); err != nil { // first, since that needs no room
+	if err := errors.Join(disk.DropPages(strand), disk.DropKept(strand)); err != nil { // first, since that needs no room
 		return err
 	}
 	return disk.DropLog(strand)

@@ -121,6 +121,16 @@ func parseGrant(item string) (string, error) {
 
 func isSelect(grant string) bool { return strings.HasPrefix(grant, "select:") }
 
+// SplitNames reads a list of tables and views that are separated by commas, as capabilities are.
+func SplitNames(list string) (names []string) {
+	for name := range strings.SplitSeq(list, ",") {
+		if name = strings.TrimSpace(name); name != "" {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // Fold lowers ASCII letters only, which is how SQLite compares names.
 func Fold(name string) string {
 	for i := range len(name) {

@@ -65,6 +65,8 @@ type conn struct {
 	windows *windowPool
 	window  *window
 	panes   map[caps.Set]*panes
+	// kept replaces those while the state is a [KeptBase].
+	kept *panes
 	// applying is the change that such a statement has listed, while it is made.
 	applying *rowChange
 	// lender is set if this is a window in use. Its memory counts as that connection's.

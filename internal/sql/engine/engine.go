@@ -25,6 +25,8 @@ type Base struct {
 	Pages        pages.Source
 	// Provisional says that Pages is committed state plus pages from [Pool.Rehearse], so Index doesn't identify it.
 	Provisional bool
+	// kept is set by [KeptBase].
+	kept *panes
 }
 
 // Budget bounds one program. A zero field sets no bound.

@@ -348,6 +348,8 @@ func (c *viewCursor) seek() error {
 func (v *visit) fetch(p *pane, key int, value []any) ([][]any, error) {
 	sql := "SELECT * FROM " + p.target()
 	switch {
+	case p.kept != nil:
+		return p.kept.Rows, nil
 	case key >= 0:
 		sql += " WHERE " + p.quoted(key) + " = ?"
 		// A number equals many texts, such as '07'. To one that has only the key, it must not stand for keys that it doesn't know.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/programs"
 )
 
 // pane describes one table or view as a confined member is granted it. It is never changed.
@@ -23,6 +25,8 @@ type pane struct {
 	identity []int
 	// rowID is a name of the row id that no column has taken.
 	rowID string
+	// kept has the rows, if they are not the host's.
+	kept *programs.Result
 }
 
 type paneColumn struct {
@@ -82,6 +86,11 @@ type panes struct {
 	frame string
 }
 
+func (p *panes) add(one *pane) {
+	p.list = append(p.list, one)
+	p.frame += fmt.Sprintf("%q %#v %t %t %v %v\n", one.name, one.columns, one.table == nil, one.whole, one.keys, one.identity)
+}
+
 func (p *panes) find(name string) *pane {
 	if i := slices.IndexFunc(p.list, func(p *pane) bool { return p.name == name }); i >= 0 {
 		return p.list[i]
@@ -94,21 +103,19 @@ const maxPaneSets = 32
 
 // panesOf passes over a grant whose table is missing, or whose view doesn't compile.
 func (c *conn) panesOf(held caps.Set) (*panes, error) {
-	if known := c.panes[held]; known != nil {
+	if known := cmp.Or(c.kept, c.panes[held]); known != nil {
 		return known, nil
 	}
 	all := new(panes)
-	var frame strings.Builder
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(held.Tables()))) {
 		p, err := c.describePane(name, held)
 		if c.file.err != nil || c.watchdog.stop.Load() { // so it says nothing of the schema
 			return nil, errAbandoned()
 		} else if err == nil && p.columns != nil {
-			all.list = append(all.list, p)
-			fmt.Fprintf(&frame, "%q %#v %t %t %v %v\n", p.name, p.columns, p.table == nil, p.whole, p.keys, p.identity)
+			all.add(p)
 		}
 	}
-	if all.frame = frame.String(); c.panes == nil || len(c.panes) >= maxPaneSets {
+	if c.panes == nil || len(c.panes) >= maxPaneSets {
 		c.panes = map[caps.Set]*panes{}
 	}
 	c.panes[held] = all

@@ -189,7 +189,7 @@ func (p *Pool) acquire(base Base, limited bool) (*pooled, error) {
 		}
 	}
 	c.strand, c.epoch, c.index, c.provisional = base.Strand, base.Epoch, base.Index, base.Provisional
-	c.watchdog.pool = nil
+	c.kept, c.watchdog.pool = base.kept, nil
 	if limited {
 		c.watchdog.pool = p
 	}
@@ -324,6 +324,7 @@ func (p *Pool) release(c *pooled) {
 	p.open--
 	p.mu.Unlock()
 	if c != nil {
+		c.kept = nil
 		p.keep(c, time.Now())
 	}
 }

@@ -239,6 +239,12 @@ func (c *conn) admit(s *sqltext.Shape) error {
 // run runs a member's next statement, and appends its columns and rows to c.out. The statement is returned if it
 // compiled. mayContinue says that the transaction goes on if the statement fails, unless c.ended.
 func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e programs.Effect, err error) {
+	if string(sql) == columnsQuery && c.kept == nil {
+		if sql, args, err = c.answerColumns(args); err != nil {
+			c.world.statement++
+			return nil, e, err
+		}
+	}
 	if c.world.env.Caps.Confined() {
 		return c.runConfined(sql, args, mayContinue)
 	}

@@ -106,13 +106,16 @@ func (w *window) compileMembers(sql []byte) (*prepared, error) {
 		p.release()
 		return nil, forbidden("RETURNING on a table needs the read capability: insert into a view, or select the row afterwards")
 	}
-	return p, explainMissing(err)
+	return p, w.explainMissing(err)
 }
 
 // explainMissing names the capability for a table that the window lacks, whether or not the strand has one.
-func explainMissing(err error) error {
+func (w *window) explainMissing(err error) error {
 	if _, name, missing := strings.Cut(errorText(err), "no such table: "); missing && errors.Is(err, failure.SQL) {
-		return errUnselectable(strings.TrimPrefix(name, "main."))
+		if name = strings.TrimPrefix(name, "main."); w.host.kept != nil {
+			return w.granted.errNotKept(name)
+		}
+		return errUnselectable(name)
 	}
 	return err
 }
@@ -153,7 +156,7 @@ func (c *conn) describeConfined(sql string) (d programs.Description, _ error) {
 	}
 	err := c.inWindow(func(w *window) (err error) {
 		d, err = w.describe(sql, screenConfined)
-		return explainMissing(err)
+		return w.explainMissing(err)
 	})
 	return d, err
 }

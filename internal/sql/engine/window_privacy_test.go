@@ -127,6 +127,7 @@ var probes = []string{
 	`SELECT * FROM by_id WHERE id LIKE 'h%'`,
 	`SELECT * FROM by_id WHERE id = 'e1' OR body > ''`,
 	`SELECT strand_row, * FROM dm`,
+	`SELECT strand_columns('dms')`,
 	`SELECT strand_given(0, 0), strand_old(0, 0), strand_place(1)`,
 	`SELECT * FROM pragma_table_info('dms')`,
 	`SELECT * FROM pragma_table_list`,

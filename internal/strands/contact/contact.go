@@ -33,6 +33,8 @@ type Contact struct {
 	Offers task.LongLock
 	// WaitApplied returns once the known roster shows the commit at a log index.
 	WaitApplied func(context.Context, uint64) error
+	// Shelf may be nil. See [live.New].
+	Shelf live.Shelf
 
 	tally                             early.Tally
 	lookingUp, relisting, reoutlining atomic.Bool
@@ -44,7 +46,7 @@ type Contact struct {
 
 // Live returns the live queries of a device that keeps no copy.
 func (c *Contact) Live() *live.Queries {
-	c.makingLive.Do(func() { c.live = live.New(c.Remote) })
+	c.makingLive.Do(func() { c.live = live.New(c.Remote, c.Shelf) })
 	return c.live
 }
 

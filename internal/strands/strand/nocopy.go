@@ -81,7 +81,7 @@ func (s *Strand) FetchCopy() error {
 	} else if s.IsConfined() {
 		return roster.ErrConfined
 	}
-	return s.local.Remember(func(m *wire.Membership) { m.NoCopy = false })
+	return s.kept.EndBy(func(m *wire.Membership) { m.NoCopy = false })
 }
 
 // owesCopyReport reports whether the roster is wrong about whether this device keeps a copy.

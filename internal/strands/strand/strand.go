@@ -66,6 +66,7 @@ type Strand struct {
 	submitter    *txn.Submitter
 	queries      *localtxn.Server
 	onCopy       *localtxn.Manager
+	kept         *localtxn.KeptViews
 	transactions *txn.Manager
 	roles        *roles
 	circle       *circle
@@ -145,11 +146,13 @@ func (s *Strand) assemble(l *local.Strand, d *Device, dormant Dormant) (_ *stewa
 	s.remote = txn.NewRemoteClient(l.Strand, s.submitter.Heard)
 	s.reader = localtxn.NewReader(l, s.feed, s.copier, s.remote, s.submitter.Outbox, s.seat.ConfirmWhileRead)
 	s.queries = localtxn.NewServer(s.reader, d.Serving, s.seat.Occupied)
-	s.onCopy = localtxn.New(s.reader, s.submitter, own)
+	s.kept = localtxn.NewKeptViews(l, s.Live)
+	s.onCopy = localtxn.New(s.reader, s.submitter, own, s.kept)
 	s.transactions = txn.New(s.submitter, s.remote, s.onCopy)
 
 	s.circle = newCircle(l, d, s.seat, dormant.presence)
-	s.contact = &contact.Contact{Strand: l.Strand, Submitter: s.submitter, Remote: s.remote, Presence: s.circle.presence, Update: s.circle.update}
+	s.contact = &contact.Contact{Strand: l.Strand, Submitter: s.submitter, Remote: s.remote, Presence: s.circle.presence, Update: s.circle.update, Shelf: s.kept.Shelf()}
+	s.kept.Load()
 	s.histories = &histories{
 		Strand: l, roles: s.roles, circle: s.circle, copier: s.copier, reader: s.reader, outbox: s.submitter.Outbox,
 		submitter: s.submitter, copies: recovery.Copies{Dir: d.CopiesDir, Strand: l.ID, Temp: s.tempSpace()}, moved: d.Moved, contact: s.contact,
@@ -219,6 +222,7 @@ func (s *Strand) Start() {
 		s.router.doubtRemoval()
 	}
 	s.submitter.Outbox.Kick()
+	s.kept.Start()
 	s.histories.arbiter.Start()
 	s.histories.arbiter.AskAdmins()
 }

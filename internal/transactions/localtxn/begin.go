@@ -24,6 +24,8 @@ func (m *Manager) Begin(ctx context.Context, h txn.Handle) (_ txn.Local, err err
 	switch level := t.options.Level; {
 	case level == txn.Queued:
 		t.reading, err = m.readQueued(ctx)
+	case level == txn.Stale && m.kept.Any():
+		return m.kept.begin(ctx)
 	case level == txn.Stale:
 		t.reading, err = m.reader.Stale(ctx, OwnWritesWait)
 	case level != txn.Fresh && !m.behind():

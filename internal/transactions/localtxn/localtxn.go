@@ -23,6 +23,7 @@ type Manager struct {
 	reader    *Reader
 	submitter *txn.Submitter
 	pending   *pending
+	kept      *KeptViews
 	feed      *follow.Feed
 	replica   *replica.Replica
 	pool      *engine.Pool
@@ -45,12 +46,12 @@ type Manager struct {
 }
 
 // New returns a Manager whose background work ends with the strand.
-func New(reader *Reader, submitter *txn.Submitter, own *OwnWrites) *Manager {
+func New(reader *Reader, submitter *txn.Submitter, own *OwnWrites, kept *KeptViews) *Manager {
 	s := reader.Strand
 	m := &Manager{
 		forecasts: forecasts{running: task.NewLongLock()},
 		ctx:       s.Context(), strand: s, replica: s.Replica, pool: s.Device.Pool,
-		reader: reader, submitter: submitter, pending: &own.pending, feed: reader.feed,
+		reader: reader, submitter: submitter, pending: &own.pending, feed: reader.feed, kept: kept,
 	}
 	m.chaining = task.NewGuardedWorker(m.strand.Panicked, m.sendChains)
 	return m

@@ -20,6 +20,9 @@ func (m *Manager) PlaceFailure(ctx context.Context, r txn.Receipt, err error) tx
 	last := m.placed.Swap(&now)
 	busy := last != nil && now.Sub(*last) < waitingSpell
 	if r.FailedAt == 0 || m.strand.KeepsNoCopy() {
+		if m.kept.Any() && m.kept.live().Kept().Position < r.FailedAt {
+			r.FailedAt = 0
+		}
 		return r
 	}
 	// After a conflict it is the next attempt that waits.
@@ -35,7 +38,9 @@ func (m *Manager) PlaceFailure(ctx context.Context, r txn.Receipt, err error) tx
 
 // AwaitShown returns once the replica has the state on which a transaction with no writes was found to hold.
 func (m *Manager) AwaitShown(ctx context.Context, began time.Time, r txn.Receipt) error {
-	if m.strand.KeepsNoCopy() || m.shows(ctx, r.Position) {
+	if m.strand.KeepsNoCopy() {
+		return m.kept.Reach(ctx, r.Position)
+	} else if m.shows(ctx, r.Position) {
 		return nil
 	}
 	reading, err := m.reader.freshAt(ctx, began, r.Index)

@@ -217,8 +217,9 @@ var errLostAgain = failure.New(failure.SnapshotExpired, "the transaction's snaps
 // stale read would go back. A transaction that has shown nothing is sent to the copy instead.
 func (r *remote) awaitCopy(ctx context.Context, reply *wire.Reply) error {
 	switch {
-	case r.chosen || r.manager.strand.KeepsNoCopy():
+	case r.chosen:
 		return nil
+	case r.manager.strand.KeepsNoCopy(): // it may keep views
 	case r.behind != nil && r.behind.old != nil: // runBehind decides
 		return nil
 	case r.opening:

@@ -186,6 +186,8 @@ func (d *Troubled) Calls() (first, last map[string]func(context.Context) error) 
 		"Doctor":            func(ctx c) error { d.Doctor(ctx); return nil },
 		"Exec":              func(ctx c) error { return errOf(d.Exec(ctx, pay)) },
 		"Export":            func(ctx c) error { return errOf(d.Export(ctx, backup+"2")) },
+		"KeepViews":         func(ctx c) error { return d.KeepViews(ctx, "accounts") },
+		"Kept":              func(c) error { d.Kept(); return nil },
 		"FetchCopy":         func(c) error { return d.FetchCopy() },
 		"Grant":             func(ctx c) error { return errOf(d.Grant(ctx, d.Root.Member(), "admin,storage")) },
 		"Invitations":       func(ctx c) error { return errOf(d.Invitations(ctx)) },

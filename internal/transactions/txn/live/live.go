@@ -14,6 +14,7 @@ package live
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -39,6 +40,7 @@ type Answer struct {
 // Queries is safe for concurrent use. With no watcher it runs nothing.
 type Queries struct {
 	client *txn.RemoteClient
+	shelf  Shelf
 	// other is the other lane. Nothing is kept in the slow one.
 	other *Queries
 	slow  bool
@@ -46,11 +48,13 @@ type Queries struct {
 	saving task.LongLock
 
 	mu sync.Mutex
-	// list has each query that is watched or kept, once. position is that of the last round that was answered.
-	list     []*query
-	position uint64
+	// list has each query that is watched or kept, once. position and index are those of the last round that was answered.
+	list            []*query
+	position, index uint64
 	// onDisk says that there are kept results there. Their position is never below one that has been shown.
 	onDisk bool
+	// unsaved is why the last ones are not.
+	unsaved error
 	// Rounds are numbered from 1. trouble is the failure of the last that has ended.
 	begun, ended uint64
 	trouble      error
@@ -103,8 +107,9 @@ func (o outcome) result() []byte {
 }
 
 // New returns a device's live queries in one strand. A device that may keep any must call [Queries.Load] next.
-func New(client *txn.RemoteClient) *Queries {
-	quick := &Queries{client: client, saving: task.NewLongLock(), stopWaiting: func() {}}
+// With no shelf, they go in its records.
+func New(client *txn.RemoteClient, shelf Shelf) *Queries {
+	quick := &Queries{client: client, shelf: cmp.Or[Shelf](shelf, recordShelf{client}), saving: task.NewLongLock(), stopWaiting: func() {}}
 	quick.other = &Queries{client: client, saving: task.NewLongLock(), stopWaiting: func() {}, other: quick, slow: true}
 	return quick
 }

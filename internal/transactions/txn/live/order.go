@@ -26,8 +26,12 @@ func plan(listed []*query) (order []*query, slice time.Duration) {
 	spare, room := slice/2, (txn.MaxLiveReply-programs.MaxResult)/2
 	var others []*query
 	for _, q := range slices.SortedStableFunc(slices.Values(listed), func(a, b *query) int { return cmp.Compare(a.took, b.took) }) {
-		if q.answered > 0 && !q.starved && q.took <= spare && len(q.result()) <= room {
-			order, spare, room = append(order, q), spare-q.took, room-len(q.result())
+		known, size := q.answered > 0, len(q.result())
+		if q.isKept() && size <= MaxKeptBytes { // a new query that fails would end the round, and so drop any that came after it
+			known, size = q.pieces != nil, 0
+		}
+		if known && !q.starved && q.took <= spare && size <= room {
+			order, spare, room = append(order, q), spare-q.took, room-size
 		} else {
 			others = append(others, q)
 		}

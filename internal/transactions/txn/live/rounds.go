@@ -29,9 +29,9 @@ type round struct {
 	number  uint64
 	queries []*query
 	slice   time.Duration
-	// outcomes and position are the earlier ones, until it has been answered.
-	outcomes []outcome
-	position uint64
+	// These are the earlier ones, until it has been answered.
+	outcomes        []outcome
+	position, index uint64
 	// done counts the queries that it has answered, which are the first. nextFailed is the failure of the one after.
 	done       int
 	nextFailed error
@@ -107,7 +107,7 @@ func (l *Queries) newRound() *round {
 		q.satOut = misplaced && (q.satOut || sitsOut)
 		return sitsOut
 	})
-	r := &round{number: l.begun, position: l.position, behind: l.hurried || len(staying) < len(l.list)}
+	r := &round{number: l.begun, position: l.position, index: l.index, behind: l.hurried || len(staying) < len(l.list)}
 	r.queries, r.slice = plan(staying)
 	for _, q := range r.queries {
 		r.outcomes = append(r.outcomes, q.outcome)
@@ -193,7 +193,7 @@ func (r *round) take(reply *wire.Reply) (err error) {
 	if parts.Bad || len(parts.Rest) > 0 {
 		return txn.ErrNotOneQuery
 	}
-	r.outcomes, r.position, r.done, r.nextFailed = outcomes, reply.GetPosition(), len(took), nextFailed
+	r.outcomes, r.position, r.index, r.done, r.nextFailed = outcomes, reply.GetPosition(), reply.GetIndex(), len(took), nextFailed
 	return nil
 }
 
@@ -222,7 +222,7 @@ func (l *Queries) end(r *round, err error) error {
 		}
 		return err
 	}
-	l.position = r.position
+	l.position, l.index = r.position, r.index
 	for i, q := range r.queries[:r.done] {
 		q.outcome, q.tried, q.ended, q.trouble, q.starved = r.outcomes[i], r.number, r.number, nil, false
 	}
