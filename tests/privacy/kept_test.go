@@ -136,9 +136,14 @@ func TestAMembersFilesLoseWhatItIsNoLongerGranted(t *testing.T) {
 				if c.take(n, eve); away {
 					eve.Restart()
 				}
-				n.Eventually("the message has gone", func() bool { return !holds(eve, "first message") && strings.Join(eve.Kept(), ",") == c.left })
-				if shows(n, eve, inbox, "[[first message]]") {
-					t.Error("a stale read still shows it")
+				// A newer state is on disk before it is shown, so once no stale read has the message, no file may.
+				n.Eventually("the message has gone", func() bool {
+					return !shows(n, eve, inbox, "[[first message]]") && strings.Join(eve.Kept(), ",") == c.left
+				})
+				if c.left == "" { // a removed device shows nothing, even before it has deleted them
+					n.Eventually("its files have gone", func() bool { return !holds(eve, "first message") })
+				} else if holds(eve, "first message") {
+					t.Error("its files still have it")
 				}
 			})
 		}

@@ -18,13 +18,14 @@ func (k *KeptViews) mayShow(kept live.Kept) bool {
 // begin starts a stale read. Like one of a copy, it waits a moment for the device's own commits.
 func (k *KeptViews) begin(ctx context.Context) (txn.Local, error) {
 	kept := k.live().Kept()
-	if k.Own.MayLack(kept.Index) || k.isPartial(kept) {
+	if kept.Index < k.Own.Acknowledged() || k.isPartial(kept) {
 		brief, cancel := context.WithTimeout(ctx, OwnWritesWait)
-		err := k.live().Refresh(brief)
+		_ = k.live().Refresh(brief) // the stamp or the error below says what is missing
 		cancel()
-		if kept = k.live().Kept(); err == nil && kept.Confirmed {
-			k.Own.Recall(kept.Index)
-		}
+		kept = k.live().Kept()
+	}
+	if k.Own.Forgetful() {
+		k.Once(&k.recalling, k.recallOwnCommits)
 	}
 	base, err := k.baseFor(kept)
 	if err != nil {
@@ -37,6 +38,16 @@ func (k *KeptViews) begin(ctx context.Context) (txn.Local, error) {
 		return nil, err
 	}
 	return &keptRead{tx, txn.Stamp{Position: kept.Position, Stale: true, LacksOwnWrites: k.Own.MayLack(kept.Index)}}, nil
+}
+
+// recallOwnCommits takes a fresh round's index, which covers those that a crash has lost track of.
+func (k *KeptViews) recallOwnCommits(ctx context.Context) {
+	if k.live().Refresh(ctx) != nil {
+		return // the next stale read asks again
+	}
+	if kept := k.live().Kept(); kept.Confirmed {
+		k.Own.Recall(kept.Index)
+	}
 }
 
 // isPartial reports whether a view is missing that the next round may bring.

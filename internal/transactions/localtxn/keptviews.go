@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -37,7 +38,8 @@ type KeptViews struct {
 	live  func() *live.Queries
 	shelf shelf
 	// changing is held while the list is changed.
-	changing task.LongLock
+	changing  task.LongLock
+	recalling atomic.Bool
 
 	mu      sync.Mutex
 	keepers map[string]*keeper
