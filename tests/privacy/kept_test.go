@@ -117,8 +117,10 @@ func TestAMembersFilesLoseWhatItIsNoLongerGranted(t *testing.T) {
 		take func(*testkit.Network, *testkit.Peer)
 		left string
 	}{
-		"a revoked grant":  {func(n *testkit.Network, _ *testkit.Peer) { must(n.Root.Grant(n.Ctx, "eve", "select:accounts")) }, "accounts"},
-		"only a key":       {func(n *testkit.Network, _ *testkit.Peer) { must(n.Root.Grant(n.Ctx, "eve", "select:accounts,select:dm/body")) }, "accounts"},
+		"a revoked grant": {func(n *testkit.Network, _ *testkit.Peer) { must(n.Root.Grant(n.Ctx, "eve", "select:accounts")) }, "accounts"},
+		"only a key": {func(n *testkit.Network, _ *testkit.Peer) {
+			must(n.Root.Grant(n.Ctx, "eve", "select:accounts,select:dm/body"))
+		}, "accounts"},
 		"a dropped view":   {root("DROP VIEW dm"), "accounts"},
 		"a narrower view":  {root("DROP VIEW dm; CREATE VIEW dm AS SELECT sender FROM dms WHERE recipient = strand_member()"), "accounts,dm"},
 		"a row that hides": {root("UPDATE dms SET recipient = 'ann'"), "accounts,dm"},

@@ -48,8 +48,7 @@ func TestKeptViewsAreWholeAndNoOlderAfterAPowerCut(t *testing.T) {
 		for round := range 12 {
 			shown := must(eve.Query(ctx, all, []strandline.Option{stale, strandline.Fresh()}[round%2])).Position
 			if round%3 == 0 { // which ends its round early
-				for range eve.Watch(ctx, strandline.SQL("SELECT * FROM mistyped")) {
-				}
+				<-watch(ctx, &testkit.Peer{Strand: eve}, "SELECT * FROM mistyped")
 			} else {
 				time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond)
 			}

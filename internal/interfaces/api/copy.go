@@ -7,6 +7,11 @@ import (
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 )
 
+func copyRoutes() map[string]handler {
+	const path = " /v1/strands/{strand}/copy"
+	return map[string]handler{"POST" + path: fetchCopy, "PUT" + path: with(keepViews), "DELETE" + path: dropCopy}
+}
+
 func dropCopy(ctx context.Context, c call) (any, error) { return done, c.strand.DropCopy(ctx) }
 
 func fetchCopy(_ context.Context, c call) (any, error) { return done, c.strand.FetchCopy() }

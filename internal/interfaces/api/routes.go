@@ -51,9 +51,6 @@ func (s *Server) jsonRoutes() map[string]handler {
 		"POST" + strand + "/expect":    expect,
 		"GET" + strand + "/watch":      watchQuery,
 		"POST" + strand + "/watch":     with(watch),
-		"POST" + strand + "/copy":      fetchCopy,
-		"PUT" + strand + "/copy":       with(keepViews),
-		"DELETE" + strand + "/copy":    dropCopy,
 		"POST" + strand + "/export":    with(export),
 		"POST" + strand + "/restore":   with(restore),
 		"POST" + recoverRoute:          with(s.recoverStrand),
@@ -99,6 +96,7 @@ func (s *Server) jsonRoutes() map[string]handler {
 		"/": unknownRoute,
 	}
 	maps.Copy(routes, keyRoutes())
+	maps.Copy(routes, copyRoutes())
 	maps.Copy(routes, s.historyRoutes())
 	maps.Copy(routes, s.guestRoutes())
 	maps.Copy(routes, s.poolRoutes())

@@ -12,16 +12,6 @@ type SetRole struct {
 	Can string `json:"can"`
 }
 
-// Keep lists the views that a device with no copy is to keep, and Kept those that it does.
-type (
-	Keep struct {
-		Keep []string `json:"keep"`
-	}
-	Kept struct {
-		Kept []string `json:"kept"`
-	}
-)
-
 // Migrate holds all of an application's migrations.
 type Migrate struct {
 	Migrations []strandline.Migration `json:"migrations"`
