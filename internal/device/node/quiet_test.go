@@ -239,6 +239,31 @@ func TestAPhoneThatWakesOnlyToPayIsFedWhenItReads(t *testing.T) {
 	})
 }
 
+// After an hour the phone is also due its check.
+func TestAWokenPhoneHearsOfARejectionAsSoonAsOfACommit(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		pay := func(slept time.Duration, sql string) (took time.Duration, err error) {
+			phone.node.Suspend()
+			time.Sleep(slept)
+			c.devices[0].mustExec(increment)
+			phone.node.Resume()
+			began := time.Now()
+			time.AfterFunc(5*oneWay/2, func() { _, _ = c.devices[0].exec(increment) }) // too late for a feed's first message
+			receipt, err := phone.exec(sql)
+			phone.strand().Transactions().PlaceFailure(c.Context(), receipt, err)
+			return time.Since(began), err
+		}
+		for _, slept := range []time.Duration{time.Minute, time.Hour} {
+			committed, err := pay(slept, increment)
+			c.must(err)
+			if rejected, err := pay(slept, "UPDATE t SET n = -1"); err == nil || rejected > committed+oneWay/2 {
+				c.Errorf("after %v, a commit took %v, and %v took %v", slept, committed, err, rejected)
+			}
+		}
+	})
+}
+
 func TestIdleDevicesCheckTheirFeedsAtDifferentMoments(t *testing.T) {
 	const phones = 5
 	run(t, 1, phones, func(c *cluster) {

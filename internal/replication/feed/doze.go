@@ -20,7 +20,8 @@ type Doze struct {
 
 	mu     sync.Mutex
 	asleep bool
-	until  time.Time
+	// until is when the doze ends. unreadUntil is the same, unless it was cut short.
+	until, unreadUntil time.Time
 }
 
 // Sleep says whether the device is suspended. A doze begins when it no longer is.
@@ -29,6 +30,7 @@ func (d *Doze) Sleep(asleep bool) {
 	defer d.mu.Unlock()
 	if d.asleep && !asleep {
 		d.until = time.Now().Add(dozeFor + rand.N(dozeFor))
+		d.unreadUntil = d.until
 	}
 	d.asleep = asleep
 	d.changed.Broadcast()
@@ -36,12 +38,25 @@ func (d *Doze) Sleep(asleep bool) {
 
 // End says that the strand is being read.
 func (d *Doze) End() {
+	task.Locked(&d.mu, func() { d.unreadUntil = time.Time{} })
+	d.cutShort()
+}
+
+// cutShort says that the strand must fetch though it isn't read.
+func (d *Doze) cutShort() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if !d.until.IsZero() {
 		d.until = time.Time{}
 		d.changed.Broadcast()
 	}
+}
+
+// JustWoken reports whether the device has only just woken, and nobody has read the strand since.
+func (d *Doze) JustWoken() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return time.Now().Before(d.unreadUntil)
 }
 
 // left is how much longer the doze lasts. It is 0 or less if it is over.

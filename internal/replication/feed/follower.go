@@ -432,7 +432,7 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 	}
 	watched, due := f.watched, f.nextCheck()
 	if !now.Before(due) {
-		f.Doze.End() // a device that has slept long may need a copy, which shouldn't wait either
+		f.Doze.cutShort() // a device that has slept long may need a copy, which shouldn't wait either
 	}
 	if doze := f.Doze.left(now); f.source.IsZero() && doze > 0 && !watched {
 		f.lookIn(doze)

@@ -76,6 +76,9 @@ func (f *Feed) Need(index uint64) {
 	}
 }
 
+// JustWoken reports whether the device has only just woken, and nobody reads the strand.
+func (f *Feed) JustWoken() bool { return f.doze.JustWoken() && !f.strand.Replica.Watched() }
+
 // Wrote says that one of the device's transactions got its verdict at a log index.
 func (f *Feed) Wrote(index uint64) {
 	if follower := f.follower.Load(); follower != nil {

@@ -25,8 +25,8 @@ func (m *Manager) PlaceFailure(ctx context.Context, r txn.Receipt, err error) tx
 		}
 		return r
 	}
-	// After a conflict it is the next attempt that waits.
-	if m.replica.State().Position < r.FailedAt && !busy && !errors.Is(err, failure.Conflict) && !m.behind() {
+	// After a conflict it is the next attempt that waits. A phone that woke only to pay would fetch all that it has slept through.
+	if m.replica.State().Position < r.FailedAt && !busy && !errors.Is(err, failure.Conflict) && !m.behind() && !m.feed.JustWoken() {
 		m.feed.Need(r.Index)
 		m.reader.WaitBriefly(ctx, OwnWritesWait, r.Index)
 	}
