@@ -226,7 +226,7 @@ func (m *Mesh) called(now time.Time, from route, caller ids.Device, index uint32
 		if p.answerAgain(now, from, packet) {
 			return
 		}
-		if newest = max(newest, p.stamp); !p.heardAt.IsZero() {
+		if newest = max(newest, p.stamp); !p.heardAt.IsZero() && p.stamp != 0 { // a reply leaves no stamp
 			newest = p.stamp
 		}
 	}

@@ -110,3 +110,15 @@ func TestAnOldCallWakesNoStrandOnceItsCallerIsForgotten(t *testing.T) {
 		}
 	})
 }
+
+// The phone has heard the host, but by no greeting that a call's stamp is measured against.
+func TestAHostsOldCallIsNotFreshToAPhoneThatHasOnlyVisitedIt(t *testing.T) {
+	inParish(t, func(p *parish) {
+		p.probe()
+		p.forge(p.phone, p.hub.id, callFrom(p.T, "hub", p.phone.device, session.Greeting{Index: 1, Run: 1, Stamp: 1}))
+		if time.Sleep(time.Millisecond); len(p.phone.inbox) > 0 {
+			p.Error("its message was delivered")
+		}
+		p.within(2*oneTrip, p.pay())
+	})
+}
