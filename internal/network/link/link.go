@@ -59,6 +59,8 @@ type Message struct {
 	// Awaited, unless nil, says of an early message whether anybody still waits for its answer. Once nobody does, the network
 	// gives it up if the peer proves absent, silent or busy.
 	Awaited *atomic.Bool
+	// Stems, unless nil, lists in order the parts of the data that later messages to this voter will repeat.
+	Stems func(data []byte, each func(from, to int))
 }
 
 // FlowOf returns the flow for a strand's messages in a lane. Only Steady has queues long enough to need any.

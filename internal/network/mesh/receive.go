@@ -154,6 +154,11 @@ func (c *circuit) receive(now time.Time, from route, packet []byte) {
 	if a.Limits = p.limits(); !c.Open(now, packet, a) {
 		return
 	}
+	if a.Broken {
+		p.mesh.reply(now, p.id, from, session.TokenFor(p.mesh.key, p.id, c.Index).Reset())
+		p.mesh.reset(c.Peer.Token)
+		return
+	}
 	// Answers go to the copy of the peer that asked. But sessions with one copy don't take turns, which would mix up order.
 	otherCopy := p.current != nil && p.current.Peer.Run != c.Peer.Run && len(a.Messages) > 0
 	if p.current == nil || otherCopy || len(a.Messages) > 0 && c.winsCrossing() || !c.confirmed && !p.isNewer(p.current, c) {

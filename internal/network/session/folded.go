@@ -36,7 +36,7 @@ func (s *Session) Fold() (f Folded, ok bool) {
 		}
 	}
 	for l := range lanes {
-		if s.out[l].owes() {
+		if s.out[l].owes() || s.out[l].stems != nil {
 			return Folded{}, false
 		}
 		f.out[l], f.floorOwed[l], f.in[l] = s.out[l].next, s.out[l].floorOwed, s.in[l].next

@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 )
 
@@ -11,7 +12,9 @@ const (
 	frameFloor = 0x20
 	frameFirst = 0x30
 	frameMore  = 0x40
-	frameType  = 0xf0
+	// framePacked is frameFirst for a message that has stems.
+	framePacked = 0x50
+	frameType   = 0xf0
 )
 
 // maxFrames is the room in a packet after its header and flags.
@@ -38,6 +41,9 @@ func (r *reader) bytes(n int) []byte {
 	r.b = r.b[n:]
 	return b
 }
+
+// counted reads bytes that follow their length.
+func (r *reader) counted() []byte { return r.bytes(int(min(r.varint(), math.MaxInt32))) }
 
 // fixed reads a big-endian number of n bytes.
 func (r *reader) fixed(n int) (value uint64) {

@@ -18,7 +18,7 @@ type Limits struct {
 
 // piece is a chunk as it arrives.
 type piece struct {
-	first bool
+	first, packed bool
 	// size is the whole message's, if this is its first piece.
 	size uint64
 	data []byte
@@ -33,12 +33,14 @@ type inLane struct {
 	// partial is the start of a message, which will have size bytes. While that is zero, pieces are dropped.
 	partial []byte
 	size    int
+	packed  bool
+	stems   heardStems
 }
 
-// Held is about how much memory the messages that have yet to arrive whole take.
+// Held is about how much memory the messages that have yet to arrive whole take, with the peer's stems.
 func (s *Session) Held() (bytes int) {
 	for l := range s.in {
-		bytes += cap(s.in[l].partial) + len(s.in[l].ahead)*MaxPacket
+		bytes += cap(s.in[l].partial) + len(s.in[l].ahead)*MaxPacket + len(s.in[l].stems)*stemBytes
 	}
 	return bytes
 }
@@ -60,7 +62,7 @@ func (l *inLane) accept(lane link.Lane, seq uint64, p piece, a *Arrival) bool {
 	p.data = bytes.Clone(p.data)
 	ordered := lane == link.Steady || lane == link.Bulk
 	if !ordered && p.first && p.size == uint64(len(p.data)) {
-		a.deliver(lane, p.data)
+		l.deliver(lane, p.data, p.packed, a)
 		p = piece{delivered: true}
 	}
 	if l.ahead == nil {
@@ -90,12 +92,15 @@ func (l *inLane) add(lane link.Lane, p piece, a *Arrival) {
 	}
 	switch {
 	case p.first && p.size == uint64(len(p.data)):
-		a.deliver(lane, bytes.Clone(p.data))
+		if !p.packed { // unpacking makes a copy
+			p.data = bytes.Clone(p.data)
+		}
+		l.deliver(lane, p.data, p.packed, a)
 		return
 	case p.first && p.size > uint64(a.Limits.Message):
 		a.TooLarge++
 	case p.first:
-		l.size = int(p.size)
+		l.size, l.packed = int(p.size), p.packed
 	}
 	have := len(l.partial) + len(p.data)
 	if l.size == 0 || have > l.size {
@@ -106,9 +111,20 @@ func (l *inLane) add(lane link.Lane, p piece, a *Arrival) {
 		l.partial = append(make([]byte, 0, roomFor(have, l.size)), l.partial...)
 	}
 	if l.partial = append(l.partial, p.data...); have == l.size {
-		a.deliver(lane, l.partial)
+		l.deliver(lane, l.partial, l.packed, a)
 		l.partial, l.size = nil, 0
 	}
+}
+
+func (l *inLane) deliver(lane link.Lane, data []byte, packed bool, a *Arrival) {
+	if packed {
+		var ok bool
+		if data, ok = l.stems.unpack(data); !ok {
+			a.Broken = true
+			return
+		}
+	}
+	a.Messages = append(a.Messages, link.Message{Lane: lane, Data: data})
 }
 
 // roomFor grows a message in steps that end exactly at its size. So a claim of a large size costs little until the

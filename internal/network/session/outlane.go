@@ -38,7 +38,11 @@ func (c *chunk) size() int { return c.headerSize() + len(c.data) }
 
 func (c *chunk) append(b []byte) []byte {
 	if c.first {
-		b = binary.AppendUvarint(append(b, frameFirst|byte(c.message.Lane)), c.seq)
+		kind := byte(frameFirst)
+		if c.message.packed {
+			kind = framePacked
+		}
+		b = binary.AppendUvarint(append(b, kind|byte(c.message.Lane)), c.seq)
 		b = binary.AppendUvarint(b, uint64(len(c.message.Data)))
 	} else {
 		b = binary.AppendUvarint(append(b, frameMore|byte(c.message.Lane)), c.seq)
@@ -62,6 +66,8 @@ type outLane struct {
 	burstFrom uint64
 	// resent counts bytes, until they are collected.
 	resent int
+	// stems is nil if the lane packs no message.
+	stems *sentStems
 }
 
 func (l *outLane) floor() uint64 {
@@ -142,7 +148,10 @@ func (l *outLane) take(now time.Time, waiting *fifo, room int) *chunk {
 		return nil
 	}
 	if c.first {
-		waiting.pop()
+		if waiting.pop(); l.stems != nil {
+			l.stems.pack(c.message)
+			c.data = c.message.Data
+		}
 	}
 	n := min(len(c.data), room-c.headerSize())
 	l.cutting, l.rest = nil, nil
@@ -189,7 +198,9 @@ func (l *outLane) trim() {
 }
 
 func (c *chunk) acknowledge() {
-	c.acked = true
+	if c.acked = true; c.message.packed {
+		c.lane.stems.acknowledge(c)
+	}
 	c.lane.trim()
 }
 

@@ -38,6 +38,9 @@ type outgoing struct {
 	// start is its first chunk, once a session has taken it, and alone a list of just that.
 	start chunk
 	alone [1]*chunk
+	// packed says that the session has replaced the data's stems, but for those that are spelled.
+	packed  bool
+	spelled []uint16
 }
 
 type queued struct {

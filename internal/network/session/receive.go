@@ -22,15 +22,13 @@ type Arrival struct {
 	Messages []link.Message
 	// TooLarge counts the messages that were over the limit.
 	TooLarge int
+	// Broken says that a message could not be unpacked, so that the session must end.
+	Broken bool
 }
 
 func (a *Arrival) reset() {
 	clear(a.Messages)
 	*a = Arrival{Limits: a.Limits, Messages: a.Messages[:0]}
-}
-
-func (a *Arrival) deliver(lane link.Lane, data []byte) {
-	a.Messages = append(a.Messages, link.Message{Lane: lane, Data: data})
 }
 
 // Open takes a packet of [KindData], which it overwrites. It reports false for one that is forged or repeated.
@@ -93,8 +91,9 @@ func (s *Session) readFrames(now time.Time, frames []byte, a *Arrival) (kept boo
 			}
 		case kind == frameFloor && lane < lanes:
 			s.in[lane].skipTo(lane, r.varint(), a)
-		case (kind == frameFirst || kind == frameMore) && lane < lanes:
-			seq, p := readPiece(&r, kind == frameFirst)
+		case (kind == frameFirst || kind == framePacked || kind == frameMore) && lane < lanes:
+			seq, p := readPiece(&r, kind != frameMore)
+			p.packed = kind == framePacked
 			kept = !r.bad && s.in[lane].accept(lane, seq, p, a) && kept
 		default:
 			return false

@@ -104,6 +104,10 @@ func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags
 	taken := make([]*chunk, 0, 32)
 	for _, lane := range channelLanes[c] {
 		l := &s.out[lane]
+		// An early message may have to go by another session after all.
+		if l.stems == nil && s.Quorum && s.secrets.salt > 0 && lane != link.Early {
+			l.stems = new(sentStems)
+		}
 		if l.floorOwed && len(b)+1+binary.MaxVarintLen64 <= maxPlain {
 			b = binary.AppendUvarint(append(b, frameFloor|byte(lane)), l.floor())
 			l.floorOwed, l.floorDue, p.floors = false, false, append(p.floors, l)

@@ -59,6 +59,8 @@ type path struct {
 	longestQueue    time.Duration
 	// inOrder keeps a packet from overtaking when the delay falls.
 	inOrder bool
+	// broken says that some packet has had [Arrival.Broken].
+	broken bool
 }
 
 func connect(seed uint64) *path { return connectAt(seed, level.Latest, level.Latest) }
@@ -131,7 +133,7 @@ func (p *path) run(length time.Duration) {
 			f := p.flying[0]
 			a := Arrival{Limits: f.to.limits}
 			f.to.Open(p.now, f.packet, &a)
-			f.to.got = append(f.to.got, a.Messages...)
+			f.to.got, p.broken = append(f.to.got, a.Messages...), p.broken || a.Broken
 		}
 	}
 }

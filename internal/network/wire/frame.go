@@ -93,6 +93,38 @@ func UnmarshalFrame(b []byte, each func(e *Envelope, size int)) error {
 	return nil
 }
 
+// The fields of a [Stamp] before stampCounterField, and from stampGenerationField on, last for a run.
+// Those of a Raft message before raftIndexField last for a term.
+const stampCounterField, stampGenerationField, raftField, raftIndexField = 4, 6, 2, 6
+
+// FrameStems is a [link.Message.Stems] for a frame: what it says of its sender's run, and each part of its strand and seats.
+func FrameStems(b []byte, each func(from, to int)) {
+	r := frameReader{rest: b[len(framePrefix):]}
+	r.number()
+	at := func() int { return len(b) - len(r.rest) }
+	stamp := r.take(r.number())
+	start := at() - len(stamp)
+	each(start, start+sizeBefore(stamp, stampCounterField))
+	each(start+sizeBefore(stamp, stampGenerationField), at())
+	for len(r.rest) > 0 {
+		start = at()
+		_, _, _ = r.take(uint64(len(ids.Strand{}))), r.number(), r.number()
+		each(start, at())
+		if f := ReadFields(r.take(r.number())); f.Next() && f.Number == raftField {
+			start = at() - len(f.rest) - len(f.Bytes)
+			each(start, start+sizeBefore(f.Bytes, raftIndexField))
+		}
+	}
+}
+
+// sizeBefore measures the first fields of a message, which have lower numbers.
+func sizeBefore(b []byte, number protowire.Number) (size int) {
+	for f := ReadFields(b); f.Next() && f.Number < number; {
+		size = len(b) - len(f.rest)
+	}
+	return size
+}
+
 // frameReader is empty once anything has been malformed.
 type frameReader struct {
 	rest      []byte

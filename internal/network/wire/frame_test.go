@@ -60,3 +60,17 @@ func FuzzFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestAFramesStemsAreWhatTheNextOneRepeats(t *testing.T) {
+	stemsAt := func(n uint64) (stems []string, size int) {
+		raft := AppendNumber(AppendNumber(AppendNumber(nil, 2, 1<<60), 3, 2<<60), raftIndexField, n)
+		parts := AppendPart(AppendPart(nil, ids.Strand{1}, 0, 0, &Peer{Raft: raft, Applied: n}), ids.Strand{2}, 3, 4, &Peer{Ping: true})
+		frame := MarshalFrame(&Stamp{Disk: 1, Run: 2, StartedFrom: 3, Counter: n, TimeMs: int64(n), Generation: 1 << 40}, parts)
+		FrameStems(frame, func(from, to int) { stems, size = append(stems, string(frame[from:to])), size+to-from })
+		return stems, size
+	}
+	first, size := stemsAt(1)
+	if later, _ := stemsAt(1000); !slices.Equal(first, later) || size != 20+7+18+20+18 {
+		t.Errorf("%d bytes: %x, and then %x", size, first, later)
+	}
+}

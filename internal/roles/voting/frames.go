@@ -125,7 +125,9 @@ func (f *Frames) send(open *frame) {
 		return
 	}
 	if stamp := f.witness.Stamp(); stamp.GetDisk() == open.disk {
-		f.network.Send(open.to, link.Message{Lane: open.lane, Data: wire.MarshalFrame(stamp, open.parts), Flow: link.AheadFlow, Unhurried: !open.hurried})
+		f.network.Send(open.to, link.Message{
+			Lane: open.lane, Data: wire.MarshalFrame(stamp, open.parts), Stems: wire.FrameStems, Flow: link.AheadFlow, Unhurried: !open.hurried,
+		})
 	}
 	open.parts, open.count, open.hurried = open.parts[:0], 0, false
 }
