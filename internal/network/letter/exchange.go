@@ -1,7 +1,9 @@
 package letter
 
 import (
+	"bytes"
 	"crypto/cipher"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/timing"
@@ -22,6 +24,9 @@ const (
 	writeFor = timing.Search
 	// Life is how long the host then remembers it, which leaves time for the next letter's repeats.
 	Life = 10 * time.Second
+
+	// stemSize covers the names of a message's strand and history.
+	stemSize = 32
 )
 
 // exchange is what the two sides of a visit have in common.
@@ -36,6 +41,9 @@ type exchange struct {
 	// sent has this side's messages by number. Those that need no repeat have no data.
 	sent []link.Message
 	got  uint16
+	// stem is the start of the device's first message, which others needn't repeat once the host is known to have it.
+	stem   []byte
+	shared bool
 	// repeats is the number of the latest repeat.
 	repeats uint8
 	packets int
@@ -45,7 +53,7 @@ type exchange struct {
 }
 
 // ID names the visit.
-func (x *exchange) ID() uint64 { return x.id }
+func (x *exchange) ID() ID { return ID(x.id >> 32) }
 
 // Over reports whether the host may have forgotten the visit.
 func (x *exchange) Over(now time.Time) bool { return now.Sub(x.newAt).Abs() >= Life }
@@ -95,9 +103,12 @@ func (x *exchange) pack(number int) contents {
 	if x.packets++; x.packets > MaxPackets {
 		panic("letter: a visit has sent more packets than any may")
 	}
-	c := contents{got: x.got, greeting: x.Own}
+	c := contents{packet: uint8(x.packets), got: x.got, greeting: x.Own}
 	if number != noMessage {
 		c.flags, c.number, c.lane, c.data = hasMessage, uint8(number), x.sent[number].Lane, x.sent[number].Data
+	}
+	for x.shared && int(c.stem) < len(x.stem) && len(c.data) > 0 && c.data[0] == x.stem[c.stem] {
+		c.stem, c.data = c.stem+1, c.data[1:]
 	}
 	return c
 }
@@ -109,12 +120,17 @@ func (x *exchange) unpack(c *contents) *link.Message {
 			x.sent[i].Data = nil
 		}
 	}
-	if c.flags&hasMessage == 0 || x.got&(1<<c.number) != 0 {
+	if c.flags&hasMessage == 0 || x.got&(1<<c.number) != 0 || int(c.stem) > len(x.stem) {
 		return nil
 	}
 	x.got |= 1 << c.number
+	if c.stem > 0 {
+		c.data = slices.Concat(x.stem[:c.stem], c.data)
+	}
 	return &link.Message{Lane: c.lane, Data: c.data}
 }
+
+func stemOf(message []byte) []byte { return bytes.Clone(message[:min(len(message), stemSize)]) }
 
 // sessionKeys may be had only once. A second session under them would deliver the first one's messages again.
 func (x *exchange) sessionKeys() (toHost, toDevice [32]byte) {

@@ -118,6 +118,29 @@ func TestNoReplayDeliversAMessageTwice(t *testing.T) {
 	}
 }
 
+// What a visit adds is paid for by each payment, in ten packets.
+func TestAVisitsPacketsAreSmall(t *testing.T) {
+	const strand = "the name of a strand"
+	keys := keysAt(noon)
+	v := Begin(noon, keys.Grant(phone), greeting(1))
+	var r *Reception
+	for i, want := range []int{68 + len(strand), 68, 30, 30} {
+		text, packet, got := fmt.Sprint(strand, i), []byte(nil), new(link.Message)
+		if i%2 == 0 {
+			if packet = v.Write(noon, message(link.Early, text), false); r == nil {
+				r = keys.Receive(noon, phone, packet)
+			}
+			got, _ = r.Read(noon, packet)
+		} else {
+			packet = r.Reply(noon, message(link.Urgent, text))
+			got, _, _ = v.Read(packet)
+		}
+		if len(packet)-1 != want || string(got.Data) != text {
+			t.Errorf("packet %d took %d bytes more than its news, and brought %q", i, len(packet)-1, got.Data)
+		}
+	}
+}
+
 func TestAFirstLetterThatClaimsAnotherLaneIsStillEarly(t *testing.T) {
 	keys := keysAt(noon)
 	v := Begin(noon, keys.Grant(phone), greeting(1))
@@ -181,7 +204,7 @@ func opens(keys *DayKeys, v *Visit, r *Reception, packet []byte) (opened bool) {
 	case ok && kind == Later:
 		m, drawn := r.Read(noon, packet)
 		return m != nil || drawn != nil
-	case ok && kind == Reply:
+	case ok && kind != Unknown:
 		_, _, opened = v.Read(packet)
 	}
 	return opened
@@ -224,7 +247,7 @@ func TestAMachineThatIsResumedTwiceRepeatsNoNonceInAVisit(t *testing.T) {
 		headers[run] = [][]byte{
 			visit.Write(now, message(link.Urgent, "payment"), false)[:headerSize[Later]],
 			reception.Reply(now, message(link.Urgent, "verdict"))[:headerSize[Reply]],
-			Begin(now, keys.Grant(phone), greeting(1)).Knock(now)[:prefixSize], reopened[:prefixSize+8],
+			Begin(now, keys.Grant(phone), greeting(1)).Knock(now)[:prefixSize+4], reopened[:prefixSize+8],
 		}
 	}
 	for i := range headers[0] {
@@ -289,8 +312,8 @@ func FuzzPackets(f *testing.F) {
 	f.Add(Begin(noon, keys.Grant(phone), greeting(1)).Knock(noon))
 	f.Add(Disown(1))
 	f.Add(secrets.Marshal())
-	f.Add([]byte{hasMessage, 1, 0xff, 0xff, 0xf1, 'x'})
-	f.Add(append([]byte{hasGreeting | hasGrant, 200, 0, 0}, make([]byte, session.GreetingSize+GrantSize)...))
+	f.Add([]byte{1<<flagBits | hasMessage, 0xff, 0xff, 3, 0xf1, 9, 'x'})
+	f.Add(append([]byte{0xf0 | hasGreeting | hasGrant, 0}, make([]byte, greetingSize+GrantSize)...))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		v, r, _ := answered(t, &keys, keys.Grant(phone))
 		if opens(&keys, v, r, b) && Kind(b[0]) != First {

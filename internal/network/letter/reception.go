@@ -27,7 +27,7 @@ type Reception struct {
 // Receive checks a packet of kind [First], and returns a reception with a fresh nonce, or nil. That has the device's
 // greeting. Its owner sets Own, and then has it read the same packet.
 func (keys *DayKeys) Receive(now time.Time, from ids.Device, packet []byte) *Reception {
-	id, grant := binary.BigEndian.Uint64(packet[1:]), keys.find(binary.BigEndian.Uint32(packet[prefixSize:]), from)
+	id, grant := binary.BigEndian.Uint64(packet[1:]), keys.find(binary.BigEndian.Uint32(packet[prefixSize+4:]), from)
 	if grant == (Grant{}) {
 		return nil
 	}
@@ -69,6 +69,9 @@ func (r *Reception) Read(now time.Time, packet []byte) (m *link.Message, replies
 	}
 	if m = r.unpack(&c); m != nil {
 		r.newAt, r.echo = now.Round(0), c.flags&wantsEcho != 0
+		if c.number == 0 {
+			r.stem, r.shared = stemOf(m.Data), true
+		}
 		if !later {
 			m.Lane = link.Early // whatever it claims, it may be a replay
 		}
@@ -97,13 +100,13 @@ func (r *Reception) Reply(now time.Time, m link.Message) []byte {
 
 func (r *Reception) seal(now time.Time, number int) []byte {
 	c := r.pack(number)
-	if c.repeat = r.repeats; !r.proved {
-		c.flags |= hasGreeting
+	if c.repeat = r.repeats; r.proved {
+		return c.seal(now, appendPrefix(nil, LaterReply, r.ID()), r.later)
 	}
-	if !r.proved && r.next != (Grant{}) {
+	if c.flags |= hasGreeting; r.next != (Grant{}) {
 		c.flags, c.grant = c.flags|hasGrant, r.next
 	}
-	return c.seal(now, binary.BigEndian.AppendUint64(appendPrefix(nil, Reply, r.id), r.nonce), r.later)
+	return c.seal(now, binary.BigEndian.AppendUint64(appendPrefix(nil, Reply, r.ID()), r.nonce), r.later)
 }
 
 // Resume makes a session of the visit. If the device may not have the nonce, an empty reply goes ahead of its packets.

@@ -37,7 +37,9 @@ func (v *Visit) Write(now time.Time, m link.Message, echo bool) []byte {
 	if !v.Current(now) || !v.hasRoomFor(&m) || v.repeats == MaxRepeats || !v.Answered() && m.Lane != link.Early {
 		return nil
 	}
-	v.newAt = now.Round(0)
+	if v.newAt = now.Round(0); len(v.sent) == 0 {
+		v.stem = stemOf(m.Data)
+	}
 	c := v.pack(v.add(m))
 	if echo {
 		c.flags |= wantsEcho
@@ -68,17 +70,20 @@ func (v *Visit) Repeat(now time.Time) (packets [][]byte) {
 
 func (v *Visit) seal(now time.Time, c *contents) []byte {
 	if v.Answered() {
-		return c.seal(now, appendPrefix(nil, Later, v.id), v.later)
+		return c.seal(now, appendPrefix(nil, Later, v.ID()), v.later)
 	}
 	c.flags |= hasGreeting
-	return c.seal(now, binary.BigEndian.AppendUint32(appendPrefix(nil, First, v.id), v.grant.key), v.first)
+	return c.seal(now, binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{byte(First)}, v.id), v.grant.key), v.first)
 }
 
-// Read takes a packet of kind [Reply]. It returns the message in that, unless there is none or it has come before, and
+// Read takes a packet of kind [Reply] or [LaterReply]. It returns the message in that, unless there is none or it has come before, and
 // the grant for the next visit. It returns false for one that is forged or brings no news, and so may be a replay.
 func (v *Visit) Read(packet []byte) (m *link.Message, next Grant, ok bool) {
 	// A host that has forgotten the visit draws another nonce for a copy of its first letter. Only one is ever believed.
-	nonce, key := binary.BigEndian.Uint64(packet[prefixSize:]), v.later
+	nonce, key := v.nonce, v.later
+	if Kind(packet[0]) == Reply {
+		nonce = binary.BigEndian.Uint64(packet[prefixSize:])
+	}
 	if !v.Answered() && nonce != 0 {
 		key = v.grant.secret.cipher(v.id, nonce)
 	} else if nonce != v.nonce || nonce == 0 {
@@ -92,6 +97,7 @@ func (v *Visit) Read(packet []byte) (m *link.Message, next Grant, ok bool) {
 	if !v.Answered() {
 		v.nonce, v.later, v.Peer = nonce, key, c.greeting
 	}
+	v.shared = v.shared || c.got&1 != 0
 	m, v.repeatsAnswered = v.unpack(&c), max(v.repeatsAnswered, c.repeat)
 	return m, c.grant, news || m != nil
 }

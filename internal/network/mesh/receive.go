@@ -1,12 +1,14 @@
 package mesh
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/datagram"
 	"github.com/strandline/strandline/internal/network/hop"
+	"github.com/strandline/strandline/internal/network/letter"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/relayconn"
 	"github.com/strandline/strandline/internal/network/session"
@@ -141,7 +143,7 @@ func (m *Mesh) receivePacket(now time.Time, from route, f hop.Frame) {
 
 // reset ends a session that the peer has lost. Messages that may have arrived are lost with it, but for Early ones.
 func (m *Mesh) reset(token session.Token) {
-	if c := m.peers.byToken[token]; c != nil {
+	if c := cmp.Or(m.peers.byToken[token], m.peers.byToken[letter.ShortToken(token)]); c != nil {
 		c.Salvage(&c.peer.queue)
 		c.close()
 		c.peer.search = search{}

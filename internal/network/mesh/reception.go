@@ -23,7 +23,7 @@ type reception struct {
 
 // readLetter takes a packet of kind [letter.First] or [letter.Later]. The relay says who it is from, and only that
 // device's secret opens it.
-func (m *Mesh) readLetter(now time.Time, from route, device ids.Device, kind letter.Kind, id uint64, packet []byte) {
+func (m *Mesh) readLetter(now time.Time, from route, device ids.Device, kind letter.Kind, id letter.ID, packet []byte) {
 	p := m.peers.byID[device]
 	if p == nil || p.reception == nil || p.reception.ID() != id || p.reception.Over(now) {
 		if p = nil; kind == letter.First {

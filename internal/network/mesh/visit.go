@@ -268,8 +268,8 @@ func (p *peer) visitAbsent(now time.Time, at *relayconn.Conn) {
 	}
 }
 
-// readReply takes a packet of kind [letter.Reply] or [letter.Unknown].
-func (m *Mesh) readReply(now time.Time, from route, kind letter.Kind, id uint64, packet []byte) {
+// readReply takes a packet of kind [letter.Reply], [letter.LaterReply] or [letter.Unknown].
+func (m *Mesh) readReply(now time.Time, from route, kind letter.Kind, id letter.ID, packet []byte) {
 	p := m.visits.byID[id]
 	if p == nil {
 		return

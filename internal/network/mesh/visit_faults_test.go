@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/lab/packetnet"
 	"github.com/strandline/strandline/internal/network/hop"
@@ -120,5 +121,13 @@ func TestAHostsOldCallIsNotFreshToAPhoneThatHasOnlyVisitedIt(t *testing.T) {
 			p.Error("its message was delivered")
 		}
 		p.within(2*oneTrip, p.pay())
+	})
+}
+
+func TestASessionFromAVisitIsResetByAHostThatHasRestarted(t *testing.T) {
+	inParish(t, func(p *parish) {
+		p.ask(link.Steady, "?feed")
+		p.startHub(p.hub.Secrets(), level.Latest)
+		p.within(2*time.Second, p.probe())
 	})
 }

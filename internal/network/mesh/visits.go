@@ -13,7 +13,7 @@ import (
 // visits finds the visit or reception that a packet is for. This file has what both sides do alike.
 type visits struct {
 	// byID has this device's visits. byIndex has those and its receptions, by the index of the session that each may become.
-	byID    map[uint64]*peer
+	byID    map[letter.ID]*peer
 	byIndex map[uint32]*peer
 	// guests and echoes are in order of time.
 	guests []guest
@@ -29,7 +29,7 @@ type echo struct {
 	packet []byte
 }
 
-func newVisits() visits { return visits{byID: map[uint64]*peer{}, byIndex: map[uint32]*peer{}} }
+func newVisits() visits { return visits{byID: map[letter.ID]*peer{}, byIndex: map[uint32]*peer{}} }
 
 func (vs *visits) unindex(p *peer, index uint32) {
 	if vs.byIndex[index] == p {

@@ -112,9 +112,6 @@ func (g Greeting) Append(b []byte) []byte {
 	return append(append(b, g.Token[:]...), byte(g.Flags), byte(g.Level))
 }
 
-// ParseGreeting reads one of [GreetingSize] bytes.
-func ParseGreeting(b []byte) Greeting { return readGreeting(&reader{b: b}) }
-
 func readGreeting(r *reader) (g Greeting) {
 	g.Index, g.Run, g.Stamp = uint32(r.fixed(4)), r.fixed(8), r.fixed(8)
 	copy(g.Token[:], r.bytes(len(g.Token)))
