@@ -64,6 +64,9 @@ const (
 	frameHeader  = 3
 	toStorageBit = 0x40
 	asksBit      = 0x80
+	// A body's length leaves room for more flags.
+	echoBit  = 0x8000
+	sizeMask = 0x7fff
 	// MaxBody is the largest body that fits a packet in any frame.
 	MaxBody = MaxUnsealed - DownHeader - frameHeader - 8 - keySize
 	// MaxFirstBody is the largest body of a call that fits beside a hello and a ping.
@@ -76,11 +79,12 @@ type Frame struct {
 	Class Class
 	// ToStorage says that the receiver stores one of the sender's strands. In a ping, it says that the sender is storage.
 	ToStorage bool
-	// Asks says that a send to storage brings a new request. Only version [Salted] has it, and only on the way up.
-	Asks   bool
-	Conn   ConnID
-	Device ids.Device
-	Body   []byte
+	// Asks says that a send to storage brings a new request, and Echo has the relay pass a send on twice.
+	// Only version [Salted] has them, and only on the way up.
+	Asks, Echo bool
+	Conn       ConnID
+	Device     ids.Device
+	Body       []byte
 }
 
 func (t Type) hasConn() bool { return t == TypeSend || t == TypeCalled || t == TypeAbsent }
@@ -109,7 +113,11 @@ func (f *Frame) Append(b []byte) []byte {
 	if f.Asks {
 		first |= asksBit
 	}
-	b = binary.BigEndian.AppendUint16(append(b, first), uint16(len(f.Body)))
+	size := uint16(len(f.Body))
+	if f.Echo {
+		size |= echoBit
+	}
+	b = binary.BigEndian.AppendUint16(append(b, first), size)
 	if f.Type.hasConn() {
 		b = binary.BigEndian.AppendUint64(b, uint64(f.Conn))
 	}
@@ -125,6 +133,7 @@ func Frames(b []byte) iter.Seq[Frame] {
 		for len(b) >= frameHeader {
 			f := Frame{Type: Type(b[0] & 0xf), Class: Class(b[0] >> 4 & 3), ToStorage: b[0]&toStorageBit != 0, Asks: b[0]&asksBit != 0}
 			size := int(binary.BigEndian.Uint16(b[1:]))
+			f.Echo, size = size&echoBit != 0, size&sizeMask
 			if f.Type >= types || size > MaxBody || len(b) < f.Size()+size {
 				return
 			}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/hop"
 	"github.com/strandline/strandline/internal/network/letter"
 	"github.com/strandline/strandline/internal/network/link"
@@ -104,10 +103,7 @@ func (p *peer) writeReply(now time.Time, message link.Message) bool {
 		return false
 	}
 	m.counts.letters++
-	m.send(now, p, r.way, hop.Live, packet)
-	if r.WantsEcho() && !message.Spare && !m.relays.Pressed() {
-		m.visits.echoes = append(m.visits.echoes, echo{now.Add(timing.EchoGap), r.way, packet})
-	}
+	r.way.relay.Send(now, hop.Frame{Type: hop.TypeSend, Class: hop.Live, Echo: r.WantsEcho() && !message.Spare, Conn: r.way.conn, Body: packet})
 	return true
 }
 

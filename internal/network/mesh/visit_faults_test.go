@@ -131,3 +131,22 @@ func TestASessionFromAVisitIsResetByAHostThatHasRestarted(t *testing.T) {
 		p.within(2*time.Second, p.probe())
 	})
 }
+
+func TestTheRelayMakesAReplysEcho(t *testing.T) {
+	inParish(t, func(p *parish) {
+		take := record(p.T)
+		p.probe()
+		time.Sleep(oneTrip)
+		fromHub, toPhone := 0, 0
+		for _, r := range take() {
+			if r.from.Addr().String() == hubHost {
+				fromHub++
+			} else if r.to.Addr().String() == phoneHost(0) {
+				toPhone++
+			}
+		}
+		if fromHub != 1 || toPhone != 2 {
+			p.Errorf("the hub sent %d packets, and the phone got %d", fromHub, toPhone)
+		}
+	})
+}

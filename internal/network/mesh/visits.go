@@ -3,7 +3,6 @@ package mesh
 import (
 	"time"
 
-	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/hop"
 	"github.com/strandline/strandline/internal/network/letter"
 	"github.com/strandline/strandline/internal/network/link"
@@ -15,18 +14,10 @@ type visits struct {
 	// byID has this device's visits. byIndex has those and its receptions, by the index of the session that each may become.
 	byID    map[letter.ID]*peer
 	byIndex map[uint32]*peer
-	// guests and echoes are in order of time.
+	// guests are in order of time.
 	guests []guest
-	echoes []echo
 	// reserveAt is when a device that has woken takes its reservation, or zero once it has.
 	reserveAt time.Time
-}
-
-// echo is a reply that is to be sent again.
-type echo struct {
-	at     time.Time
-	way    route
-	packet []byte
 }
 
 func newVisits() visits { return visits{byID: map[letter.ID]*peer{}, byIndex: map[uint32]*peer{}} }
@@ -39,24 +30,16 @@ func (vs *visits) unindex(p *peer, index uint32) {
 
 // wakeVisits is called as the device wakes.
 func (m *Mesh) wakeVisits(now time.Time) {
-	if m.visits.echoes = nil; len(m.secrets.Hosts) > 0 {
+	if len(m.secrets.Hosts) > 0 {
 		m.visits.reserveAt = now.Add(unreservedFor)
 		m.rehome()
 	}
 }
 
 // tendVisits does what is due, and returns when to come back.
-func (m *Mesh) tendVisits(now time.Time) (due time.Time) {
+func (m *Mesh) tendVisits(now time.Time) time.Time {
 	vs := &m.visits
-	for m.forgetGuests(now); len(vs.echoes) > 0; vs.echoes[0], vs.echoes = (echo{}), vs.echoes[1:] {
-		e := &vs.echoes[0]
-		if now.Before(e.at) {
-			due = e.at
-			break
-		}
-		m.counts.resentBytes += int64(len(e.packet))
-		m.send(now, nil, e.way, hop.Bulk, e.packet)
-	}
+	m.forgetGuests(now)
 	switch {
 	case vs.reserveAt.IsZero() || now.Before(vs.reserveAt):
 	case m.relays.InCrowd(now): // it is still awake only because it has been kept waiting
@@ -64,7 +47,7 @@ func (m *Mesh) tendVisits(now time.Time) (due time.Time) {
 	default:
 		m.reserve()
 	}
-	return timing.Earlier(due, vs.reserveAt)
+	return vs.reserveAt
 }
 
 // byLetter reports whether a message has gone as a letter, or as a reply.

@@ -189,8 +189,8 @@ func speaksSalted(up hop.Up, frames []byte) bool {
 }
 
 func (t *turn) forward(from *guest, f *hop.Frame, p *datagram.Packet) {
-	to, asks, waited := t.receiver(f), f.IsAsk(), p.Waited
-	if f.Asks = false; to == nil && f.ToStorage && f.Type == hop.TypeCall {
+	to, asks, echo, waited := t.receiver(f), f.IsAsk(), f.Echo, p.Waited
+	if f.Asks, f.Echo = false, false; to == nil && f.ToStorage && f.Type == hop.TypeCall {
 		t.favours.add(t.now, from.Device, f.Device)
 	}
 	if to == nil || to.superseded.Load() {
@@ -217,6 +217,9 @@ func (t *turn) forward(from *guest, f *hop.Frame, p *datagram.Packet) {
 		f.Type, f.Device = hop.TypeCalled, from.Device
 	}
 	from.bytes.Add(int64(len(f.Body)))
+	if echo && f.IsLetter() && f.Type == hop.TypeSend && !to.storage.Load() { // nothing passes a host's gate this way
+		t.echoes.add(t.now, from, to, f)
+	}
 	t.pass(from, to, f, asks, fairshare.SourceOf(p.Peer.Addr.Addr()))
 }
 

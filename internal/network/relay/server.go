@@ -88,6 +88,7 @@ type Server struct {
 	lasting     *lastingLog
 	shaper      *shaper
 	gate        gate
+	echoes      echoes
 	meter       *meter
 	bans        bans
 	lock        io.Closer
@@ -159,6 +160,7 @@ func (s *Server) start(c Config) (err error) {
 	if s.lasting, err = openLastingLog(c.Dir, &s.board, s.log); err != nil {
 		return err
 	}
+	s.echoes.wake = make(chan struct{}, 1)
 	if c.Bandwidth > 0 {
 		s.shaper = newShaper(c.Bandwidth, func(class hop.Class) { s.metrics.dropped[class].Inc() })
 		s.running.Go(s.shape)
@@ -180,6 +182,7 @@ func (s *Server) start(c Config) (err error) {
 	}
 	s.running.Go(s.keepLasting)
 	s.running.Go(s.keepLines)
+	s.running.Go(s.keepEchoes)
 	s.running.Go(s.sweep)
 	s.running.Go(s.keepBooks)
 	return s.metrics.register(c.Metrics)

@@ -161,7 +161,9 @@ func (c *Conn) write(now time.Time, f *hop.Frame) {
 		return
 	}
 	p := &batch.Packets[c.packet-1]
-	f.Asks = f.Asks && p.Data[0] == hop.Salted
+	if p.Data[0] != hop.Salted {
+		f.Asks, f.Echo = false, false
+	}
 	p.Data, c.sentAt = f.Append(p.Data), now
 	c.expectRefusal(now, f)
 }
