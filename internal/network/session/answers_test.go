@@ -42,3 +42,17 @@ func BenchmarkSmallMessages(b *testing.B) {
 		})
 	}
 }
+
+func TestABusyFeedIsAcknowledgedSeldomUntilItLosesAPacket(t *testing.T) {
+	for loss, want := range map[float64][2]int{0: {140, 180}, 0.02: {300, 500}} {
+		p := connect(1)
+		p.a.flags, p.steadyLoss = Storage, loss
+		for range 1000 {
+			p.send(p.a, link.Message{Lane: link.Steady, Data: make([]byte, 300)})
+			p.run(10 * time.Millisecond)
+		}
+		if p.run(time.Second); p.b.packets < want[0] || p.b.packets > want[1] || len(p.b.got) != 1000 || loss == 0 && p.a.TakeResent() > 0 {
+			t.Errorf("with a loss of %v, %d messages drew %d acknowledgements, or needless resends", loss, len(p.b.got), p.b.packets)
+		}
+	}
+}

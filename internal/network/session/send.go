@@ -122,7 +122,7 @@ func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags
 	mayWait := Flags(b[headerSize])&wantsAckNow == 0 && out.bytes+len(b)+tagSize < out.window.size
 	if p.unhurried = mayWait && len(p.chunks) > 0 && !slices.ContainsFunc(p.chunks, hurried); p.unhurried {
 		b[headerSize] |= byte(unhurried)
-	} else if mayWait && c == Urgent && s.mayAwaitAnswer(now, flags) {
+	} else if mayWait && s.mayAwaitAnswer(now, c, flags) {
 		p.awaitsAnswer = true
 		b[headerSize] |= byte(awaitsAnswer)
 	}
@@ -133,10 +133,11 @@ func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags
 
 // mayAwaitAnswer reports whether a request is worth finding lost a little later. That saves two of a payment's packets:
 // the request's acknowledgement rides in the verdict, which is then a reply and needs none itself. On a short path
-// the answer comes soon enough anyway.
-func (s *Session) mayAwaitAnswer(now time.Time, own Flags) bool {
-	toStorage := s.Peer.Flags&Storage != 0 && own&Storage == 0
-	return toStorage && s.senders[Urgent].trip.smoothed >= timing.AckDelay && now.Sub(s.lossAt) > timing.LossMemory
+// the answer comes soon enough anyway. So it is with a busy feed, in which the next packet shows a loss at once.
+func (s *Session) mayAwaitAnswer(now time.Time, c Channel, own Flags) bool {
+	request := c == Urgent && s.Peer.Flags&Storage != 0 && own&Storage == 0
+	feed := c == Steady && s.Peer.Flags&Storage == 0 && own&Storage != 0 && len(s.senders[c].flying) > 0
+	return (request || feed) && s.senders[c].trip.smoothed >= timing.AckDelay && now.Sub(s.lossAt) > timing.LossMemory
 }
 
 func (s *Session) track(out *sender, p sentPacket) {

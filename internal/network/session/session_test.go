@@ -33,6 +33,7 @@ type end struct {
 	*Session
 	queue   Queue
 	limits  Limits
+	flags   Flags
 	got     []link.Message
 	packets int
 	lastDue time.Time
@@ -110,7 +111,7 @@ func (p *path) run(length time.Duration) {
 			e := ends[0]
 			e.Expire(p.now, func(time.Duration) bool { return true })
 			for {
-				packet, channel := e.Next(p.now, make([]byte, 0, MaxPacket), &e.queue, 0)
+				packet, channel := e.Next(p.now, make([]byte, 0, MaxPacket), &e.queue, e.flags)
 				if packet == nil {
 					break
 				} else if len(packet) > MaxPacket {
