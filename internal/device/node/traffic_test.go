@@ -53,6 +53,36 @@ func TestTrafficOfAPayment(t *testing.T) {
 	}
 }
 
+// The relays' links end a network's capacity. The least of several payments counts, since keepalives fall among the others.
+func TestWhatRelaysSendForAWokenPhonesPayment(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		m := newMarket(w, habit{payers: 1, sleeps: true})
+		least := sums{}
+		for i := range 12 {
+			payment := m.draws.By(1 + i)
+			request := m.request(payment.ID.String(), m.economy.Teller(load.OneShot).Statements(payment))
+			time.Sleep(6 * time.Second)
+			m.phones[0].node.Resume()
+			m.account.reset()
+			m.account.setOpen(true)
+			_, err := m.phones[0].strand().Submit(m.Context(), request)
+			w.must(err)
+			m.account.setOpen(false)
+			m.phones[0].node.Suspend()
+			for _, way := range []string{"relays to phones", "relays to voters"} {
+				if s := m.account.packets[way]; i == 0 || s.bytes < least[way].bytes {
+					least[way] = s
+				}
+			}
+		}
+		for way, limit := range map[string]sum{"relays to phones": {2, 500}, "relays to voters": {12, 3000}} {
+			if got := least[way]; got.count > limit.count || got.bytes > limit.bytes {
+				w.Errorf("%s: %d packets of %d bytes, and the limit is %v", way, got.count, got.bytes, limit)
+			}
+		}
+	})
+}
+
 // habit is how a strand's members behave. Payers take turns, and idlers only keep a replica.
 type habit struct {
 	payers, idlers, payments int
