@@ -135,13 +135,16 @@ func TestASessionFromAVisitIsResetByAHostThatHasRestarted(t *testing.T) {
 func TestTheRelayMakesAReplysEcho(t *testing.T) {
 	inParish(t, func(p *parish) {
 		take := record(p.T)
-		p.probe()
+		const size = 500 // which no keepalive has
+		p.ask(link.Early, "?"+string(make([]byte, size)))
 		time.Sleep(oneTrip)
 		fromHub, toPhone := 0, 0
 		for _, r := range take() {
-			if r.from.Addr().String() == hubHost {
+			switch {
+			case len(r.data) < size:
+			case r.from.Addr().String() == hubHost:
 				fromHub++
-			} else if r.to.Addr().String() == phoneHost(0) {
+			case r.to.Addr().String() == phoneHost(0):
 				toPhone++
 			}
 		}
