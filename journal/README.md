@@ -84,6 +84,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [What a feed costs](feed.md)
 - [Deltas that know b-trees](cell-deltas.md)
 - [Where a payment's bytes go](relays-bytes.md)
+- [Fewer bytes and packets for a payment](fewer-bytes.md)
 - [Dense leaps, and what else a feed costs](dense-leaps.md)
 - [A live query on an idle strand](idle-watchers.md)
 - [An idle phone's traffic and memory](idle-phone.md)
