@@ -125,7 +125,9 @@ func TestAVisitsPacketsAreSmall(t *testing.T) {
 	v := Begin(noon, keys.Grant(phone), greeting(1))
 	var r *Reception
 	for i, want := range []int{68 + len(strand), 68, 30, 30} {
-		text, packet, got := fmt.Sprint(strand, i), []byte(nil), new(link.Message)
+		var packet []byte
+		var got *link.Message
+		text := fmt.Sprint(strand, i)
 		if i%2 == 0 {
 			if packet = v.Write(noon, message(link.Early, text), false); r == nil {
 				r = keys.Receive(noon, phone, packet)
