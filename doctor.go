@@ -281,6 +281,8 @@ func (s *Strand) diagnose(status Status, err error, woken bool) Finding {
 		f.Severity, f.Summary = Healthy, fmt.Sprintf("A majority answers, and the strand is idle at position %d.", status.Position)
 	case err == nil:
 		f.Severity, f.Summary = Healthy, fmt.Sprintf("A majority answers, and this device is up to date at position %d.", status.Position)
+	case status.Deleted:
+		f.Severity, f.Summary, f.Advice = Warning, "An admin has deleted the strand.", "This device keeps its copy until you forget it."
 	case status.State == Removed:
 		f.Summary, f.Advice = "This device is no longer a member.", "To come back, ask an admin for a new invitation."
 	case errors.Is(err, ErrCatchingUp) && status.CatchUp != nil && status.CatchUp.WaitingForWiFi:

@@ -175,6 +175,11 @@ func (s *Strand) Leave(ctx context.Context) (Position, error) {
 	return removal.Position, err
 }
 
+// Delete has an admin end the strand for good. Its hosts erase it, and members keep their copies until [Node.Forget].
+// Every device then gets [ErrRemoved], with the deletion as its reason. So does each queued write that had not committed.
+// After [ErrUnknownOutcome], call it again.
+func (s *Strand) Delete(ctx context.Context) error { return s.strand().Delete(ctx) }
+
 func (s *Strand) remove(ctx context.Context, who string, o RemoveOptions) (Removal, error) {
 	receipt, err := txn.Remove(ctx, who, !o.RevokeKeys, func(r txn.Request) (txn.Receipt, error) {
 		if r.Harmless {

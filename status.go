@@ -41,6 +41,8 @@ type Status struct {
 	Confined bool `json:"confined"`
 	// Kept lists the views that stale reads can use: see [Strand.KeepViews]. The position and size are then theirs.
 	Kept []string `json:"kept"`
+	// Deleted says that it is [Removed] because an admin has deleted the strand.
+	Deleted bool `json:"deleted,omitempty"`
 	// Checksum is equal on replicas that hold the same state.
 	Checksum string `json:"checksum"`
 	Bytes    int64  `json:"bytes"`
@@ -147,7 +149,7 @@ func (s *Strand) status() Status {
 		Paths: map[string]Path{}, Relays: network.Relays(s.strand().ID()), Warnings: known.Warnings, Migration: migrationProgressOf(known.Overhaul),
 	}
 	if status.Confined = s.strand().IsConfined(); known.Removed {
-		status.State = Removed
+		status.State, status.Deleted = Removed, s.strand().Deleted()
 	} else if known.Ready && known.CatchUp == nil {
 		status.State = Ready
 	}

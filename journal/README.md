@@ -134,6 +134,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Recovery keys, device names and the founder's vote](recovery-keys.md)
 - [One key on paper, for any member](personal-keys.md)
 - [Changing and erasing names, and telling hosts from people](names.md)
+- [Deleting a strand](deletion.md)
 
 ## Members
 
@@ -214,6 +215,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [The wallet example](wallet.md)
 - [A device in the browser](browser.md)
 - [Starting in a browser](browser-start.md)
+- [Founding and finding strands from a browser](browser-circles.md)
 - [Live queries on a device with no copy](live-queries.md)
 - [Two thousand watchers](many-watchers.md)
 - [Kept views and photos](kept-views.md)

@@ -26,14 +26,3 @@ These were reasoned, and only the last was built. What it leaves: a person who t
 ## Left open
 
 Nothing trims a log on request, so an erased name has no date by which it leaves the disks of an idle strand.
-
-## Deleting a strand
-
-`delete NAME` is not built. Two designs were thought through, and neither was whole.
-
-| Design | What it lacks |
-|---|---|
-| One commit removes every member, and the hosts then drop the tables. What is left tells each late phone, with the ledger's true verdicts | The hosts keep a guest for ever, and its rows stay in their logs |
-| The hosts erase the strand, and keep a signed note with which they answer probes | The first to erase may leave the others without word of the commit, so it must go on telling them. A phone needs a majority's word, and so the notes need the councils and a rendezvous record. The courier needs an end for every call. A queued write that had been sent can't be called rejected, since the ledger is gone |
-
-The second is what users need. Until then, a host's operator evicts a strand that has closed.

@@ -168,6 +168,12 @@ func (n *Node) JoinAllJSON(pool, key string, noCopy bool) (string, error) {
 	})
 }
 
+// Delete has an admin end the strand for good, on its hosts too.
+func (s *Strand) Delete() error {
+	_, err := call(s, func(ctx context.Context) (int64, error) { return 0, s.strand.Delete(ctx) })
+	return err
+}
+
 // Leave removes this device's own member, and returns the commit's position.
 func (s *Strand) Leave() (int64, error) {
 	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.Leave(ctx)) })

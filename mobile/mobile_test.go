@@ -271,6 +271,15 @@ func TestMembershipFromInvitationToForgetting(t *testing.T) {
 	wantCode(t, errOf(p.phoneNode.Strand("jar")), "not_found")
 }
 
+func TestOnlyAnAdminsPhoneDeletesItsStrand(t *testing.T) {
+	p := startPair(t)
+	wantCode(t, p.phone.Delete(), "forbidden")
+	must(p.server.Grant("ben", "admin"))
+	check(p.phone.Delete())
+	wantCode(t, errOf(p.server.Exec(take(1))), "removed")
+	check(p.phoneNode.Forget("jar"))
+}
+
 func TestCancelAndDismiss(t *testing.T) {
 	p := startPair(t)
 	p.phoneNode.Suspend()

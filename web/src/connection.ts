@@ -166,7 +166,7 @@ function newTabID() {
   return crypto.randomUUID()
 }
 
-const changes = new Set<Operation>(['run', 'queue', 'join', 'remove', 'revoke', 'cancel', 'migrate', 'invite', 'setPushAddress', 'create', 'return', 'leave', 'grant'])
+const changes = new Set<Operation>(['run', 'queue', 'join', 'remove', 'revoke', 'cancel', 'migrate', 'invite', 'setPushAddress', 'create', 'return', 'leave', 'delete', 'grant'])
 const cancelled: Failure = { code: 'cancelled', message: 'the call was cancelled before it began' }
 
 /** Copies arguments, so that a repeat sends what the first attempt did. */

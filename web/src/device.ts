@@ -202,6 +202,12 @@ export class Device {
     await this.#files.clear()
   }
 
+  /** Has an admin end the strand for good, for all its members. Its hosts erase it. Ask the user first. It is safe to repeat. */
+  async delete() {
+    await this.#connection.call('delete', {})
+    await this.#files.clear()
+  }
+
   /** Has an admin replace a member's capabilities with these, separated by commas. */
   async grant(who: string, can: string) { await this.#connection.call('grant', { who, can }) }
 

@@ -26,6 +26,7 @@ export interface Operations {
   findStrands: { args: { pool: string, key: string }, result: { strands: Found[], doubt?: Failure } }
   return: { args: Found & { key: string }, result: Membership }
   leave: { args: object, result: null }
+  delete: { args: object, result: null }
   grant: { args: { who: string, can: string }, result: number }
   nameDevice: { args: { who?: string, name: string }, result: number }
   follow: { args: { link: string }, result: null }

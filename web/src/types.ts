@@ -79,6 +79,8 @@ export interface Membership {
   device: string
   /** The device knows that it has been removed. */
   removed: boolean
+  /** That is because an admin has deleted the strand. */
+  deleted: boolean
   /** Its member reads only through `select:` capabilities, as far as the device has heard. */
   confined: boolean
   /** A recovery key could put another device in this one's place, as far as it has heard. */

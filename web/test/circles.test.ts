@@ -67,6 +67,32 @@ void test('what is wrong with a creation or a return is said, and a creation can
   assert.equal(await pay(page, 'default'), 'ok')
 })
 
+void test('an admin deletes a circle, and a browser that was away is told', async t => {
+  const phone = await Phone.start(t), ada = await (await Phone.start(t)).visit(url)
+  await create(ada, 'garden')
+  let ben = await phone.visit(url)
+  await ben.evaluate(link => device.join(link), (await ada.evaluate(() => app.named('garden').invite({ can: 'select:paid,insert:paid' }))).link)
+  assert.equal(await ben.evaluate(() => app.codeOf(device.delete())), 'forbidden')
+  phone.link.ports = [Number(new URL(url).port)]
+  phone.link.cut()
+  phone.link.mend()
+  const id = await ben.evaluate(() => device.queue(['INSERT INTO paid(amount) VALUES (1)'], { key: 'jam' }))
+  await phone.kill()
+
+  await ada.evaluate(() => void app.named('garden').watch('SELECT count(*) FROM paid', () => app.seen[0] = 'shown', { onError: error => app.seen[0] = error.code }))
+  await eventually(() => ada.evaluate(() => app.seen[0]), 'shown')
+  await ada.evaluate(() => app.named('garden').delete())
+  await eventually(() => ada.evaluate(() => app.seen[0]), 'removed')
+  assert.equal(await pay(ada, 'garden'), 'removed')
+  phone.link.ports = undefined
+  ben = await phone.visit(url)
+  const { state, reason } = await ben.evaluate(id => device.verdict(id), id)
+  assert.deepEqual([state, reason?.code, reason?.message], ['rejected', 'removed', 'an admin has deleted the strand'])
+  assert.equal((await ben.evaluate(() => device.membership()))?.deleted, true)
+  await ben.evaluate(() => device.erase())
+  assert.deepEqual(await ben.evaluate(() => app.devices()), [])
+})
+
 void test("a tab's devices share one worker, and each can move to another tab by itself", async t => {
   const phone = await Phone.start(t), first = await phone.visit(url), names = ['a', 'b', 'c', 'd', 'e']
   await Promise.all(names.map(name => create(first, name)))

@@ -61,7 +61,8 @@ var deviceOperations = map[string]func(*light.Device, call) (any, error){
 	"rename": func(d *light.Device, c call) (any, error) {
 		return d.Change(c.ctx, c.key(), roster.Rename(textIn(c.args, "who"), textIn(c.args, "name")))
 	},
-	"leave": func(d *light.Device, c call) (any, error) { return nil, d.Leave(c.ctx, c.key()) },
+	"leave":  func(d *light.Device, c call) (any, error) { return nil, d.Leave(c.ctx, c.key()) },
+	"delete": func(d *light.Device, c call) (any, error) { return nil, d.Delete(c.ctx) },
 	"grant": func(d *light.Device, c call) (any, error) {
 		can, err := caps.ParseInput(textIn(c.args, "can"))
 		if err != nil {
@@ -118,7 +119,7 @@ func mayWrite(statements []programs.Statement) bool {
 var finalCodes = map[string][]failure.Code{
 	"run": verdicts, "queue": verdicts, "remove": verdicts, "revoke": verdicts, "invite": verdicts, "setPushAddress": verdicts,
 	"rename": verdicts, "eraseNames": verdicts, "leave": verdicts, "grant": verdicts, "nameDevice": verdicts,
-	"create": {failure.Invalid}, "return": join.Verdicts,
+	"create": {failure.Invalid}, "delete": {failure.Forbidden}, "return": join.Verdicts,
 	"migrate": {failure.Invalid}, "recoveryKey": {failure.InviteInvalid}, "cancel": nil, "join": join.Verdicts,
 }
 

@@ -125,7 +125,7 @@ func (s *service) membership() any {
 	id, name := s.device.Strand()
 	return object{
 		"strand": name, "strandId": id.String(), "member": s.device.Member(), "device": s.device.ID().String(),
-		"removed": s.device.Removed(), "confined": s.device.Confined(), "hasKey": s.device.HasKey(),
+		"removed": s.device.Removed(), "confined": s.device.Confined(), "hasKey": s.device.HasKey(), "deleted": s.device.Deleted(),
 	}
 }
 

@@ -50,6 +50,8 @@ type Options struct {
 	Heard func(from ids.Device, s *wire.Standing)
 	// LookUp asks the relays for the strand's storage members, and passes them to Introduce. It must not block.
 	LookUp func()
+	// Settle gets the verdicts that a deleted strand has left, after [Courier.End].
+	Settle func(context.Context, *wire.Submit) (*wire.Verdicts, error)
 	// Advice, unless it is nil or empty, says what the user can do about a missing majority.
 	Advice func() string
 	// Mismatch, unless it is nil or returns nil, gives the error for a majority that is missing only for want of an upgrade.
@@ -65,6 +67,8 @@ type Courier struct {
 	chaining task.LongLock
 	// history is that of the machine's council. Every message asks for it.
 	history atomic.Uint64
+	// ended is the error that [Courier.End] was given.
+	ended atomic.Pointer[error]
 
 	mu      sync.Mutex
 	machine *machine
@@ -101,7 +105,9 @@ func (c *Courier) step(event func(m *machine, now time.Time)) {
 		m, now := c.machine, time.Now()
 		m.noticeSleep(now)
 		before := m.clocks.wall
-		event(m, now)
+		if event(m, now); c.ended.Load() != nil {
+			m.endAll(now, *c.ended.Load())
+		}
 		c.history.Store(council.History(m.council))
 		c.arm(now, m.advance(now))
 		if wall := m.clocks.wall; wall != before && wall.ms != 0 {
@@ -242,6 +248,9 @@ func (d *Delivery) complete(ctx context.Context) ([]Answer, error) {
 			answers[i] = m.collect(now, d.delivery, i)
 		}
 	})
+	if err != nil && d.courier.ended.Load() != nil {
+		err = d.courier.settle(ctx, d.delivery.submit, answers)
+	}
 	return answers, err
 }
 

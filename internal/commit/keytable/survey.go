@@ -50,3 +50,29 @@ func Sample(s programs.System, most int64, visit func(Entry)) (isWhole bool, _ e
 	beyond, err := s.Query(`SELECT 1 FROM strand_private_key_pages WHERE id > 0 LIMIT 1 OFFSET ?`, int64(len(seen)))
 	return len(beyond) == 0, err
 }
+
+// Name returns what [Each] gives for a member's key.
+func Name(member, key string) []byte {
+	p := placeOf(member, key)
+	return p.name[:]
+}
+
+// Each calls visit with every key's name and entry, until that fails.
+func Each(s programs.System, visit func(name []byte, e Entry) error) error {
+	for after := int64(0); ; {
+		rows, err := query(s, selectPages+`WHERE id > ? ORDER BY id LIMIT 1`, after)
+		if len(rows) == 0 {
+			return err
+		}
+		records, err := unpack(nil, rows[0].data)
+		for i := 0; err == nil && i < len(records); i++ {
+			var e Entry
+			if e, err = records[i].entry(s); err == nil {
+				err = visit(records[i].name[:], e)
+			}
+		}
+		if after = rows[0].id; err != nil {
+			return err
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -64,6 +65,19 @@ func (b *Book) read(s programs.System, member, key string) ([]Row, error) {
 	row, err := decodeRow(stored.Outcome, stored.Digest, stored.Expiry)
 	row.Position = stored.Position
 	return []Row{row}, err
+}
+
+// Each calls visit with every key's [keytable.Name] and row, and reports false if the first releases' rows hold others.
+func (b *Book) Each(s programs.System, visit func(name []byte, r Row) error) (isWhole bool, _ error) {
+	remain, err := b.old.remain(s)
+	if err != nil || b.old.isAll {
+		return false, err
+	}
+	return !remain, keytable.Each(s, func(name []byte, e keytable.Entry) error {
+		row, err := decodeRow(e.Outcome, e.Digest, e.Expiry)
+		row.Position = e.Position
+		return cmp.Or(err, visit(name, row))
+	})
 }
 
 // Terms are those on which a strand keeps keys at one moment.

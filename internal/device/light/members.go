@@ -104,3 +104,9 @@ func (d *Device) HasKey() bool {
 	r := d.strand.Outline()
 	return r != nil && len(r.Devices.Get(d.ID()).OpenKeys()) > 0
 }
+
+// Delete is [contact.Contact.Delete].
+func (d *Device) Delete(ctx context.Context) error { return d.contact.Delete(ctx) }
+
+// Deleted reports whether the device knows that an admin has deleted its strand.
+func (d *Device) Deleted() bool { return d.strand.Deleted() }

@@ -85,7 +85,9 @@ func (c *calls) cancel(key callID) {
 
 func (n *Node) callSelf(ctx context.Context, id ids.Strand, call *wire.Call, promised member.Promise) (*wire.Reply, error) {
 	slot := n.slotOf(id)
-	if slot == nil {
+	if call.GetSettle() != nil {
+		return n.notes.settle(ctx, n.device.Self, id, call)
+	} else if slot == nil {
 		return nil, errNotHeld
 	}
 	s, err := n.open(slot)
@@ -143,7 +145,7 @@ func (n *Node) limited(peer allowance, work func()) bool {
 }
 
 // serve answers a call. It gives unserved if s is nil or closes.
-func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wire.Call, unserved error) {
+func (n *Node) serve(from ids.Device, lane link.Lane, about ids.Strand, s *strand.Strand, call *wire.Call, unserved error) {
 	id := call.GetId()
 	promise := func(within time.Duration) {
 		reply := &wire.Reply{Id: id, WithinMs: uint32(within.Milliseconds())}
@@ -171,7 +173,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 			results.Settle()
 		}
 	}
-	if call.GetEnlist() == nil && call.GetFindStrands() == nil && call.GetFound() == nil && s == nil {
+	if call.GetEnlist() == nil && call.GetFindStrands() == nil && call.GetFound() == nil && !isAboutDeletion(call) && s == nil {
 		respond(nil, unserved)
 		return
 	}
@@ -188,6 +190,8 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 			respond(n.host.findStrands(ctx, from, find))
 		} else if found := call.GetFound(); found != nil {
 			respond(n.host.found(ctx, found))
+		} else if isAboutDeletion(call) {
+			respond(n.notes.serve(ctx, from, about, s, call))
 		} else if digests := call.GetSharedStrands(); digests != nil && slices.Contains(s.Voters(), from) {
 			respond(n.answerSharedStrands(from, digests))
 		} else {

@@ -144,6 +144,7 @@ func (n *Node) erase(s *strand.Strand, e erasure) error {
 		return err
 	}
 	s.Withdraw()
+	n.notes.announce(slot.id)
 	if e.creator.IsZero() || !e.keepsOutbox {
 		n.device.Quota.Release(slot.id)
 	}

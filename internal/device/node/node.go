@@ -98,6 +98,7 @@ type Node struct {
 	busy   sync.WaitGroup
 	calls  calls
 	host   *Host
+	notes  *notes
 	health lastHealth
 	machineMemory
 	door *door
@@ -189,7 +190,8 @@ func Open(c Config) (*Node, error) {
 	n.device.Moved = n.fileTicketsNow
 	n.device.DroppedCopy = func(s *strand.Strand) { n.spawn(func() { _ = n.Reopen(s) }) } // which has logged a failure
 	n.device.Rename = n.rename
-	n.host = newHost(n)
+	n.host, n.notes = newHost(n), &notes{Node: n, settling: task.NewLongLock()}
+	n.device.Deleted = n.notes.bury
 	if err := n.start(); err != nil {
 		n.cancel()
 		return nil, errors.Join(err, n.closeDisk())
@@ -214,7 +216,7 @@ func (n *Node) start() (err error) {
 	if err := n.doubtOwnCommits(); err != nil {
 		return err
 	}
-	if err := errors.Join(n.host.loadGuests(), n.loadSalvaged(), n.loadKeyForAll()); err != nil {
+	if err := errors.Join(n.host.loadGuests(), n.loadSalvaged(), n.loadKeyForAll(), n.notes.load()); err != nil {
 		return err
 	}
 	unfinished, err := n.unfinishedErasures()
@@ -255,6 +257,7 @@ func (n *Node) start() (err error) {
 	n.spawn(n.mendRelays)
 	n.spawn(n.lookAfterFellows)
 	n.host.start()
+	n.notes.start()
 	n.registerGauges(n.config.Metrics)
 	n.sweep(func(*strand.Strand) {})
 	return nil

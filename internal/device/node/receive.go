@@ -95,7 +95,7 @@ func (n *Node) handle(a arrival) {
 				return
 			}
 		}
-		n.serve(from, lane, s, body.Call, whyUnserved(slot, body.Call))
+		n.serve(from, lane, id, s, body.Call, whyUnserved(slot, body.Call))
 	case *wire.Envelope_Vitals:
 		n.device.Vitals.Receive(time.Now(), from, body.Vitals)
 	case *wire.Envelope_Cancel:
@@ -115,7 +115,9 @@ func (n *Node) handle(a arrival) {
 			n.device.Witness.Accuse(from, body.StaleDisk)
 		}
 	default:
-		if s != nil {
+		if note := n.notes.speakingFor(id, s); note != nil && (e.GetProbe() != nil || e.GetPeer() != nil) {
+			n.notes.answerProbe(from, id, note, e)
+		} else if s != nil {
 			s.Router().Receive(from, e)
 		} else if slot == nil && (e.GetPeer() != nil || e.GetFeed() != nil || e.GetProbe() != nil) {
 			n.device.Send(from, link.Urgent, id, &wire.Envelope{Body: &wire.Envelope_Unknown{Unknown: new(wire.Unknown)}})

@@ -123,7 +123,7 @@ func (d *device) answerTo(ctx context.Context, s sample) string {
 
 func TestNoRouteCallsAnOrdinaryEndInternal(t *testing.T) {
 	// These would put an end to the other requests' work, or to the event, so they begin only once that is over.
-	comesLast := regexp.MustCompile(`^POST .*/(leave|outbox|host/address)\?|^DELETE .*/(bank|copy)\?`)
+	comesLast := regexp.MustCompile(`^POST .*/(leave|delete|outbox|host/address)\?|^DELETE .*/(bank|copy)\?`)
 	for event, happen := range map[string]func(hostedBank){
 		"the server stops": hostedBank.stopServer,
 		"the node closes":  func(b hostedBank) { check(b.host.node.Close()) },

@@ -74,6 +74,10 @@ func strandAddress(_ context.Context, c call) (any, error) {
 	return jsonapi.Address{Address: address}, err
 }
 
+func deleteStrand(ctx context.Context, c call) (any, error) {
+	return map[string]string{"strand": c.strand.Name()}, c.strand.Delete(ctx)
+}
+
 func leave(ctx context.Context, c call) (any, error) { return committed(c.strand.Leave(ctx)) }
 
 func invitations(ctx context.Context, c call) (any, error) {

@@ -82,6 +82,7 @@ func (s *Server) jsonRoutes() map[string]handler {
 		"GET" + strand + "/recovery-key/draft":    draftRecoveryKey,
 		"GET" + strand + "/address":               strandAddress,
 		"POST" + strand + "/leave":                leave,
+		"POST" + strand + "/delete":               deleteStrand,
 		"GET" + strand + "/invitations":           invitations,
 		"POST" + strand + "/invitations":          with(invite),
 		"DELETE" + strand + "/invitations/{id}":   revoke,

@@ -103,7 +103,7 @@ running, and use "create" or "join" in another terminal.`,
 	}
 	group("Running", a.nodeCommand(), a.guestsCommand(), a.poolCommand(), a.relayCommand(), a.devCommand(), a.demoCommand())
 	group("Strands", a.createCommand(), a.joinCommand(), a.strandsCommand(), a.relaysCommand(), a.hostsCommand(),
-		a.copyCommand(), a.leaveCommand(), a.forgetCommand())
+		a.copyCommand(), a.leaveCommand(), a.deleteCommand(), a.forgetCommand())
 	group("Data", a.sqlCommand(), a.watchCommand(), a.outboxCommand(), a.keyLifetimeCommand(), a.forgetKeysCommand(), a.exportCommand(), a.restoreCommand(), a.backupCommand())
 	group("History", a.historyCommand(), a.logCommand(), a.undoCommand())
 	group("Schema", a.migrateCommand(), a.signCommand(), a.migrationKeyCommand())

@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/client"
 	"github.com/strandline/strandline/internal/interfaces/cli/screen"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // The exit statuses.
@@ -94,6 +95,9 @@ func describe(err error, strand string) problem {
 	p := problem{Code: f.Code, Message: err.Error(), ID: f.ID, Statement: f.Statement, Hint: hints[f.Code], RecoveryKey: f.RecoveryKey}
 	if f.Code == failure.Internal && errors.Is(err, context.Canceled) {
 		p.Code, p.Message = codeInterrupted, "interrupted"
+	}
+	if strings.HasPrefix(f.Message, roster.ErrDeleted.Error()) {
+		p.Hint = "Your copy stays readable with `strandline sql NAME --stale`, until `strandline forget NAME`."
 	}
 	if f.Code == failure.UnknownOutcome && f.ID == "" { // the outbox knows nothing of it, and the message says what to do
 		p.Hint = ""

@@ -29,7 +29,7 @@ func TestEveryChangeThatLosesItsNodeHasAnUnknownOutcome(t *testing.T) {
 	for _, command := range []string{
 		"create other", "join link", "invite s", "revoke s id", "grant s founder admin", "remove s nobody", "leave s", "forget s",
 		"relays s add address", "relays s remove address", "hosts s add address", "hosts s remove address", "recover s", "recovery-key s",
-		"copy s drop", "copy s fetch", "outbox s cancel id", "outbox s dismiss id", "guests evict s", "guests unbar id", "guests new-address",
+		"copy s drop", "copy s fetch", "outbox s cancel id", "outbox s dismiss id", "guests evict s", "guests unbar id", "guests new-address", "delete s",
 	} {
 		if p := runLosingTheAnswer(t, s, &breaks, command); p.Code != failure.UnknownOutcome {
 			t.Errorf("%s gave %+v", command, p)

@@ -159,7 +159,7 @@ func roundTrip(d time.Duration) string {
 }
 
 func state(s strandline.Status) string {
-	return strings.ReplaceAll(string(s.State), "_", " ") + when(s.NoCopy, ", no copy") + when(s.Confined, ", confined")
+	return strings.ReplaceAll(string(s.State), "_", " ") + when(s.NoCopy, ", no copy") + when(s.Confined, ", confined") + when(s.Deleted, ", deleted by an admin")
 }
 
 // errUnhealthy sets the exit status alone, since the findings have said it all.

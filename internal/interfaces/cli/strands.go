@@ -286,6 +286,26 @@ func (a *app) leaveCommand() *cobra.Command {
 	return cmd
 }
 
+func (a *app) deleteCommand() *cobra.Command {
+	var agreed bool
+	cmd := &cobra.Command{
+		Use: "delete NAME", Short: "End a strand for good, for all its members",
+		Long: "Has an admin end a strand. Its hosts erase it, and members keep their copies until they forget them.",
+		Args: arguments(1, 1), ValidArgsFunction: a.completing(strandNames),
+		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
+			if err := a.confirm(ctx, agreed, fmt.Sprintf("%s will end for all its members, and its hosts will erase it. That can't be undone.", args[0])); err != nil {
+				return err
+			}
+			if err := s.Delete(ctx); err != nil {
+				return err
+			}
+			return a.tell(object{"strand": args[0]}, "Deleted %[1]s. Your copy stays readable with --stale until `strandline forget %[1]s`.", args[0])
+		}),
+	}
+	yesFlag(cmd, &agreed)
+	return cmd
+}
+
 func (a *app) forgetCommand() *cobra.Command {
 	var agreed bool
 	cmd := &cobra.Command{

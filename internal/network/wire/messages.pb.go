@@ -1203,7 +1203,9 @@ type Standing struct {
 	// The voter has slept before, as a laptop does, so a device is not to count on it next time.
 	Sleeps bool `protobuf:"varint,50,opt,name=sleeps,proto3" json:"sleeps,omitempty"`
 	// The asker's member reads only through its select capabilities, so the asker can keep no copy.
-	Confined      bool `protobuf:"varint,170,opt,name=confined,proto3" json:"confined,omitempty"`
+	Confined bool `protobuf:"varint,170,opt,name=confined,proto3" json:"confined,omitempty"`
+	// The strand has been deleted. Only councils, removed_at and what the probe needs to count are then set.
+	Deletion      *Deletion `protobuf:"bytes,180,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1474,6 +1476,13 @@ func (x *Standing) GetConfined() bool {
 		return x.Confined
 	}
 	return false
+}
+
+func (x *Standing) GetDeletion() *Deletion {
+	if x != nil {
+		return x.Deletion
+	}
+	return nil
 }
 
 // Upload is one part of a large Submit of queued writes. The leader keeps the parts, so that a device that is online
@@ -4050,6 +4059,8 @@ type Call struct {
 	//	*Call_PoolWaits
 	//	*Call_FindStrands
 	//	*Call_Found
+	//	*Call_Deletion
+	//	*Call_Settle
 	//	*Call_Slow
 	Request isCall_Request `protobuf_oneof:"request"`
 	// As in Submit.
@@ -4283,6 +4294,24 @@ func (x *Call) GetFound() *Found {
 	return nil
 }
 
+func (x *Call) GetDeletion() *Council {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Deletion); ok {
+			return x.Deletion
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetSettle() *Submit {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Settle); ok {
+			return x.Settle
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetSlow() bool {
 	if x != nil {
 		if x, ok := x.Request.(*Call_Slow); ok {
@@ -4414,6 +4443,14 @@ type Call_Found struct {
 	Found *Found `protobuf:"bytes,181,opt,name=found,proto3,oneof"` // to a pool's host; the body of the reply is the strand's address
 }
 
+type Call_Deletion struct {
+	Deletion *Council `protobuf:"bytes,182,opt,name=deletion,proto3,oneof"` // if you have applied the strand's deletion, sign that for these voters. The body of the reply is a Deletion
+}
+
+type Call_Settle struct {
+	Settle *Submit `protobuf:"bytes,183,opt,name=settle,proto3,oneof"` // to a voter of a strand that has been deleted; the body of the reply is a Verdicts
+}
+
 type Call_Slow struct {
 	Slow bool `protobuf:"varint,140,opt,name=slow,proto3,oneof"` // which of the commits that you have led were slow? The body of the reply is a list of waits.Commit, as JSON
 }
@@ -4456,7 +4493,56 @@ func (*Call_FindStrands) isCall_Request() {}
 
 func (*Call_Found) isCall_Request() {}
 
+func (*Call_Deletion) isCall_Request() {}
+
+func (*Call_Settle) isCall_Request() {}
+
 func (*Call_Slow) isCall_Request() {}
+
+// Deletion is voters' word that they have applied the commit which deletes a strand. That of a majority proves it.
+type Deletion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signatures    []*Signature           `protobuf:"bytes,1,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deletion) Reset() {
+	*x = Deletion{}
+	mi := &file_strandline_wire_messages_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deletion) ProtoMessage() {}
+
+func (x *Deletion) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_wire_messages_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
+func (*Deletion) Descriptor() ([]byte, []int) {
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Deletion) GetSignatures() []*Signature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
 
 // Found asks a pool's host to found a strand for a device that can't store one. It may be repeated.
 type Found struct {
@@ -4479,7 +4565,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[32]
+	mi := &file_strandline_wire_messages_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4491,7 +4577,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[32]
+	mi := &file_strandline_wire_messages_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4504,7 +4590,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{32}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Found) GetToken() []byte {
@@ -4596,7 +4682,7 @@ type FindStrands struct {
 
 func (x *FindStrands) Reset() {
 	*x = FindStrands{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[33]
+	mi := &file_strandline_wire_messages_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4608,7 +4694,7 @@ func (x *FindStrands) String() string {
 func (*FindStrands) ProtoMessage() {}
 
 func (x *FindStrands) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[33]
+	mi := &file_strandline_wire_messages_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4621,7 +4707,7 @@ func (x *FindStrands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStrands.ProtoReflect.Descriptor instead.
 func (*FindStrands) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{33}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FindStrands) GetToken() []byte {
@@ -4656,7 +4742,7 @@ type FoundStrands struct {
 
 func (x *FoundStrands) Reset() {
 	*x = FoundStrands{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[34]
+	mi := &file_strandline_wire_messages_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4668,7 +4754,7 @@ func (x *FoundStrands) String() string {
 func (*FoundStrands) ProtoMessage() {}
 
 func (x *FoundStrands) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[34]
+	mi := &file_strandline_wire_messages_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4681,7 +4767,7 @@ func (x *FoundStrands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundStrands.ProtoReflect.Descriptor instead.
 func (*FoundStrands) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{34}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FoundStrands) GetStrands() []*FoundStrands_Strand {
@@ -4721,7 +4807,7 @@ type Live struct {
 
 func (x *Live) Reset() {
 	*x = Live{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[35]
+	mi := &file_strandline_wire_messages_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4733,7 +4819,7 @@ func (x *Live) String() string {
 func (*Live) ProtoMessage() {}
 
 func (x *Live) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[35]
+	mi := &file_strandline_wire_messages_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4746,7 +4832,7 @@ func (x *Live) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Live.ProtoReflect.Descriptor instead.
 func (*Live) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{35}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Live) GetSeen() [][]byte {
@@ -4808,7 +4894,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[36]
+	mi := &file_strandline_wire_messages_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4820,7 +4906,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[36]
+	mi := &file_strandline_wire_messages_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4833,7 +4919,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{36}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Cancel) GetId() uint64 {
@@ -4855,7 +4941,7 @@ type ResultsAt struct {
 
 func (x *ResultsAt) Reset() {
 	*x = ResultsAt{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[37]
+	mi := &file_strandline_wire_messages_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4867,7 +4953,7 @@ func (x *ResultsAt) String() string {
 func (*ResultsAt) ProtoMessage() {}
 
 func (x *ResultsAt) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[37]
+	mi := &file_strandline_wire_messages_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4880,7 +4966,7 @@ func (x *ResultsAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultsAt.ProtoReflect.Descriptor instead.
 func (*ResultsAt) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{37}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ResultsAt) GetIndex() uint64 {
@@ -4909,7 +4995,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[38]
+	mi := &file_strandline_wire_messages_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4921,7 +5007,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[38]
+	mi := &file_strandline_wire_messages_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4934,7 +5020,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{38}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Outline) GetWhole() bool {
@@ -4973,7 +5059,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[39]
+	mi := &file_strandline_wire_messages_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4985,7 +5071,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[39]
+	mi := &file_strandline_wire_messages_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4998,7 +5084,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{39}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -5069,7 +5155,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[40]
+	mi := &file_strandline_wire_messages_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5081,7 +5167,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[40]
+	mi := &file_strandline_wire_messages_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5094,7 +5180,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{40}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -5135,7 +5221,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[41]
+	mi := &file_strandline_wire_messages_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5147,7 +5233,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[41]
+	mi := &file_strandline_wire_messages_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5160,7 +5246,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{41}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -5232,7 +5318,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[42]
+	mi := &file_strandline_wire_messages_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5244,7 +5330,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[42]
+	mi := &file_strandline_wire_messages_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5257,7 +5343,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{42}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -5388,7 +5474,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[43]
+	mi := &file_strandline_wire_messages_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5400,7 +5486,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[43]
+	mi := &file_strandline_wire_messages_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5413,7 +5499,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{43}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{44}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -5434,7 +5520,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[44]
+	mi := &file_strandline_wire_messages_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5446,7 +5532,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[44]
+	mi := &file_strandline_wire_messages_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5459,7 +5545,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{44}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Ticket) GetName() string {
@@ -5516,7 +5602,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[45]
+	mi := &file_strandline_wire_messages_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5528,7 +5614,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[45]
+	mi := &file_strandline_wire_messages_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5541,7 +5627,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{45}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -5571,7 +5657,7 @@ type Tip struct {
 
 func (x *Tip) Reset() {
 	*x = Tip{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[46]
+	mi := &file_strandline_wire_messages_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5583,7 +5669,7 @@ func (x *Tip) String() string {
 func (*Tip) ProtoMessage() {}
 
 func (x *Tip) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[46]
+	mi := &file_strandline_wire_messages_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5596,7 +5682,7 @@ func (x *Tip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tip.ProtoReflect.Descriptor instead.
 func (*Tip) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{46}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Tip) GetHistory() uint64 {
@@ -5632,7 +5718,7 @@ type FoundStrands_Strand struct {
 
 func (x *FoundStrands_Strand) Reset() {
 	*x = FoundStrands_Strand{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[47]
+	mi := &file_strandline_wire_messages_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5644,7 +5730,7 @@ func (x *FoundStrands_Strand) String() string {
 func (*FoundStrands_Strand) ProtoMessage() {}
 
 func (x *FoundStrands_Strand) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[47]
+	mi := &file_strandline_wire_messages_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5657,7 +5743,7 @@ func (x *FoundStrands_Strand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundStrands_Strand.ProtoReflect.Descriptor instead.
 func (*FoundStrands_Strand) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{34, 0}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *FoundStrands_Strand) GetId() []byte {
@@ -5766,7 +5852,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
 	"\tINSISTENT\x10\x02\"\x06\n" +
-	"\x04Busy\"\xd0\b\n" +
+	"\x04Busy\"\x88\t\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -5808,7 +5894,8 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\bdisowned\x18\x17 \x01(\bR\bdisowned\x12!\n" +
 	"\vunwitnessed\x18\x82\x01 \x01(\bR\vunwitnessed\x12\x16\n" +
 	"\x06sleeps\x182 \x01(\bR\x06sleeps\x12\x1b\n" +
-	"\bconfined\x18\xaa\x01 \x01(\bR\bconfinedB\v\n" +
+	"\bconfined\x18\xaa\x01 \x01(\bR\bconfined\x126\n" +
+	"\bdeletion\x18\xb4\x01 \x01(\v2\x19.strandline.wire.DeletionR\bdeletionB\v\n" +
 	"\t_checksumB\n" +
 	"\n" +
 	"\b_follows\"\x8b\x01\n" +
@@ -6066,7 +6153,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1b\n" +
-	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xbe\b\n" +
+	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xab\t\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -6093,7 +6180,9 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\n" +
 	"pool_waits\x18\\ \x01(\x06H\x00R\tpoolWaits\x12B\n" +
 	"\ffind_strands\x18\xb4\x01 \x01(\v2\x1c.strandline.wire.FindStrandsH\x00R\vfindStrands\x12/\n" +
-	"\x05found\x18\xb5\x01 \x01(\v2\x16.strandline.wire.FoundH\x00R\x05found\x12\x15\n" +
+	"\x05found\x18\xb5\x01 \x01(\v2\x16.strandline.wire.FoundH\x00R\x05found\x127\n" +
+	"\bdeletion\x18\xb6\x01 \x01(\v2\x18.strandline.wire.CouncilH\x00R\bdeletion\x122\n" +
+	"\x06settle\x18\xb7\x01 \x01(\v2\x17.strandline.wire.SubmitH\x00R\x06settle\x12\x15\n" +
 	"\x04slow\x18\x8c\x01 \x01(\bH\x00R\x04slow\x12\x12\n" +
 	"\x04form\x18\x0f \x01(\rR\x04form\x12\x18\n" +
 	"\ahistory\x18\x1f \x01(\x06R\ahistory\x124\n" +
@@ -6101,7 +6190,11 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x06claims\x18) \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12,\n" +
 	"\x05stamp\x18* \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12)\n" +
 	"\x04live\x18\x16 \x01(\v2\x15.strandline.wire.LiveR\x04liveB\t\n" +
-	"\arequest\"\xad\x02\n" +
+	"\arequest\"F\n" +
+	"\bDeletion\x12:\n" +
+	"\n" +
+	"signatures\x18\x01 \x03(\v2\x1a.strandline.wire.SignatureR\n" +
+	"signatures\"\xad\x02\n" +
 	"\x05Found\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\x06R\x04salt\x12\x14\n" +
@@ -6231,7 +6324,7 @@ func file_strandline_wire_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_strandline_wire_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_strandline_wire_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_strandline_wire_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_strandline_wire_messages_proto_goTypes = []any{
 	(Reason)(0),                 // 0: strandline.wire.Reason
 	(Cause)(0),                  // 1: strandline.wire.Cause
@@ -6269,22 +6362,23 @@ var file_strandline_wire_messages_proto_goTypes = []any{
 	(*StaleDisk)(nil),           // 33: strandline.wire.StaleDisk
 	(*Claim)(nil),               // 34: strandline.wire.Claim
 	(*Call)(nil),                // 35: strandline.wire.Call
-	(*Found)(nil),               // 36: strandline.wire.Found
-	(*FindStrands)(nil),         // 37: strandline.wire.FindStrands
-	(*FoundStrands)(nil),        // 38: strandline.wire.FoundStrands
-	(*Live)(nil),                // 39: strandline.wire.Live
-	(*Cancel)(nil),              // 40: strandline.wire.Cancel
-	(*ResultsAt)(nil),           // 41: strandline.wire.ResultsAt
-	(*Outline)(nil),             // 42: strandline.wire.Outline
-	(*Step)(nil),                // 43: strandline.wire.Step
-	(*LogAfter)(nil),            // 44: strandline.wire.LogAfter
-	(*Enlist)(nil),              // 45: strandline.wire.Enlist
-	(*Reply)(nil),               // 46: strandline.wire.Reply
-	(*Unknown)(nil),             // 47: strandline.wire.Unknown
-	(*Ticket)(nil),              // 48: strandline.wire.Ticket
-	(*Whereabouts)(nil),         // 49: strandline.wire.Whereabouts
-	(*Tip)(nil),                 // 50: strandline.wire.Tip
-	(*FoundStrands_Strand)(nil), // 51: strandline.wire.FoundStrands.Strand
+	(*Deletion)(nil),            // 36: strandline.wire.Deletion
+	(*Found)(nil),               // 37: strandline.wire.Found
+	(*FindStrands)(nil),         // 38: strandline.wire.FindStrands
+	(*FoundStrands)(nil),        // 39: strandline.wire.FoundStrands
+	(*Live)(nil),                // 40: strandline.wire.Live
+	(*Cancel)(nil),              // 41: strandline.wire.Cancel
+	(*ResultsAt)(nil),           // 42: strandline.wire.ResultsAt
+	(*Outline)(nil),             // 43: strandline.wire.Outline
+	(*Step)(nil),                // 44: strandline.wire.Step
+	(*LogAfter)(nil),            // 45: strandline.wire.LogAfter
+	(*Enlist)(nil),              // 46: strandline.wire.Enlist
+	(*Reply)(nil),               // 47: strandline.wire.Reply
+	(*Unknown)(nil),             // 48: strandline.wire.Unknown
+	(*Ticket)(nil),              // 49: strandline.wire.Ticket
+	(*Whereabouts)(nil),         // 50: strandline.wire.Whereabouts
+	(*Tip)(nil),                 // 51: strandline.wire.Tip
+	(*FoundStrands_Strand)(nil), // 52: strandline.wire.FoundStrands.Strand
 }
 var file_strandline_wire_messages_proto_depIdxs = []int32{
 	9,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
@@ -6296,13 +6390,13 @@ var file_strandline_wire_messages_proto_depIdxs = []int32{
 	26, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
 	28, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
 	35, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	46, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	47, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	48, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	47, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	48, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	49, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
 	33, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	13, // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	12, // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
-	40, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
+	41, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
 	30, // 16: strandline.wire.Envelope.vitals:type_name -> strandline.wire.Vitals
 	20, // 17: strandline.wire.Envelope.synced:type_name -> strandline.wire.Synced
 	10, // 18: strandline.wire.Envelope.busy:type_name -> strandline.wire.Busy
@@ -6315,53 +6409,57 @@ var file_strandline_wire_messages_proto_depIdxs = []int32{
 	32, // 25: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
 	12, // 26: strandline.wire.Standing.upload:type_name -> strandline.wire.Upload
 	34, // 27: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
-	14, // 28: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
-	15, // 29: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
-	24, // 30: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
-	16, // 31: strandline.wire.Transaction.question:type_name -> strandline.wire.Question
-	1,  // 32: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
-	6,  // 33: strandline.wire.Transaction.made_after:type_name -> strandline.wire.Moment
-	5,  // 34: strandline.wire.KeyOutcome.failure:type_name -> strandline.wire.Failure
-	5,  // 35: strandline.wire.KeyOutcome.failed_part:type_name -> strandline.wire.Failure
-	0,  // 36: strandline.wire.KeyOutcome.spent:type_name -> strandline.wire.Reason
-	19, // 37: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
-	5,  // 38: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
-	5,  // 39: strandline.wire.Verdict.failed_part:type_name -> strandline.wire.Failure
-	18, // 40: strandline.wire.Early.verdicts:type_name -> strandline.wire.Verdicts
-	27, // 41: strandline.wire.Early.entries:type_name -> strandline.wire.Entry
-	24, // 42: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
-	3,  // 43: strandline.wire.Follow.use:type_name -> strandline.wire.Follow.Use
-	27, // 44: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	32, // 45: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	7,  // 46: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	29, // 47: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
-	34, // 48: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
-	31, // 49: strandline.wire.Vitals.crowding:type_name -> strandline.wire.Crowding
-	32, // 50: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	45, // 51: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	43, // 52: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	42, // 53: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	44, // 54: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	44, // 55: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	41, // 56: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
-	37, // 57: strandline.wire.Call.find_strands:type_name -> strandline.wire.FindStrands
-	36, // 58: strandline.wire.Call.found:type_name -> strandline.wire.Found
-	8,  // 59: strandline.wire.Call.warrant:type_name -> strandline.wire.Signature
-	34, // 60: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
-	32, // 61: strandline.wire.Call.stamp:type_name -> strandline.wire.Stamp
-	39, // 62: strandline.wire.Call.live:type_name -> strandline.wire.Live
-	51, // 63: strandline.wire.FoundStrands.strands:type_name -> strandline.wire.FoundStrands.Strand
-	8,  // 64: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	5,  // 65: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	5,  // 66: strandline.wire.Reply.next_failed:type_name -> strandline.wire.Failure
-	7,  // 67: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	7,  // 68: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	50, // 69: strandline.wire.Whereabouts.tips:type_name -> strandline.wire.Tip
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	36, // 28: strandline.wire.Standing.deletion:type_name -> strandline.wire.Deletion
+	14, // 29: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
+	15, // 30: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
+	24, // 31: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
+	16, // 32: strandline.wire.Transaction.question:type_name -> strandline.wire.Question
+	1,  // 33: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
+	6,  // 34: strandline.wire.Transaction.made_after:type_name -> strandline.wire.Moment
+	5,  // 35: strandline.wire.KeyOutcome.failure:type_name -> strandline.wire.Failure
+	5,  // 36: strandline.wire.KeyOutcome.failed_part:type_name -> strandline.wire.Failure
+	0,  // 37: strandline.wire.KeyOutcome.spent:type_name -> strandline.wire.Reason
+	19, // 38: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
+	5,  // 39: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
+	5,  // 40: strandline.wire.Verdict.failed_part:type_name -> strandline.wire.Failure
+	18, // 41: strandline.wire.Early.verdicts:type_name -> strandline.wire.Verdicts
+	27, // 42: strandline.wire.Early.entries:type_name -> strandline.wire.Entry
+	24, // 43: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
+	3,  // 44: strandline.wire.Follow.use:type_name -> strandline.wire.Follow.Use
+	27, // 45: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	32, // 46: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	7,  // 47: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	29, // 48: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
+	34, // 49: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
+	31, // 50: strandline.wire.Vitals.crowding:type_name -> strandline.wire.Crowding
+	32, // 51: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
+	46, // 52: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	44, // 53: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	43, // 54: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	45, // 55: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	45, // 56: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	42, // 57: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
+	38, // 58: strandline.wire.Call.find_strands:type_name -> strandline.wire.FindStrands
+	37, // 59: strandline.wire.Call.found:type_name -> strandline.wire.Found
+	7,  // 60: strandline.wire.Call.deletion:type_name -> strandline.wire.Council
+	14, // 61: strandline.wire.Call.settle:type_name -> strandline.wire.Submit
+	8,  // 62: strandline.wire.Call.warrant:type_name -> strandline.wire.Signature
+	34, // 63: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
+	32, // 64: strandline.wire.Call.stamp:type_name -> strandline.wire.Stamp
+	40, // 65: strandline.wire.Call.live:type_name -> strandline.wire.Live
+	8,  // 66: strandline.wire.Deletion.signatures:type_name -> strandline.wire.Signature
+	52, // 67: strandline.wire.FoundStrands.strands:type_name -> strandline.wire.FoundStrands.Strand
+	8,  // 68: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	5,  // 69: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	5,  // 70: strandline.wire.Reply.next_failed:type_name -> strandline.wire.Failure
+	7,  // 71: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	7,  // 72: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	51, // 73: strandline.wire.Whereabouts.tips:type_name -> strandline.wire.Tip
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_strandline_wire_messages_proto_init() }
@@ -6414,6 +6512,8 @@ func file_strandline_wire_messages_proto_init() {
 		(*Call_PoolWaits)(nil),
 		(*Call_FindStrands)(nil),
 		(*Call_Found)(nil),
+		(*Call_Deletion)(nil),
+		(*Call_Settle)(nil),
 		(*Call_Slow)(nil),
 	}
 	type x struct{}
@@ -6422,7 +6522,7 @@ func file_strandline_wire_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_wire_messages_proto_rawDesc), len(file_strandline_wire_messages_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -773,6 +773,8 @@ type Membership struct {
 	Replacing string `protobuf:"bytes,70,opt,name=replacing,proto3" json:"replacing,omitempty"`
 	// The id of the last key for all its strands that the device has enrolled here, or been refused. It offers each once.
 	OfferedKey string `protobuf:"bytes,380,opt,name=offered_key,json=offeredKey,proto3" json:"offered_key,omitempty"`
+	// With removed: an admin has deleted the strand, and these of its last voters can say what became of a write.
+	DeletedAt [][]byte `protobuf:"bytes,381,rep,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
 	// How much of the unfinished copy has come over metered networks. After a crash it is rounded up.
 	MeteredBytes int64 `protobuf:"varint,90,opt,name=metered_bytes,json=meteredBytes,proto3" json:"metered_bytes,omitempty"`
 	// The devices with idle live queries that this voter has promised to tell of each new term.
@@ -1159,6 +1161,13 @@ func (x *Membership) GetOfferedKey() string {
 		return x.OfferedKey
 	}
 	return ""
+}
+
+func (x *Membership) GetDeletedAt() [][]byte {
+	if x != nil {
+		return x.DeletedAt
+	}
+	return nil
 }
 
 func (x *Membership) GetMeteredBytes() int64 {
@@ -1815,6 +1824,369 @@ func (x *DismissedWrite) GetMore() bool {
 	return false
 }
 
+// Note is what a voter keeps of a strand that has been deleted, to tell devices that come later.
+type Note struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Deletion *Deletion              `protobuf:"bytes,1,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	Councils []*Council             `protobuf:"bytes,2,rep,name=councils,proto3" json:"councils,omitempty"`
+	Relays   []string               `protobuf:"bytes,3,rep,name=relays,proto3" json:"relays,omitempty"`
+	// The strand's other storage devices, until each is known to have heard.
+	Untold [][]byte `protobuf:"bytes,4,rep,name=untold,proto3" json:"untold,omitempty"`
+	MadeMs int64    `protobuf:"varint,5,opt,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"`
+	// The size of its Remains.
+	Bytes         int64 `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Note) Reset() {
+	*x = Note{}
+	mi := &file_strandline_wire_records_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Note) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Note) ProtoMessage() {}
+
+func (x *Note) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_wire_records_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Note.ProtoReflect.Descriptor instead.
+func (*Note) Descriptor() ([]byte, []int) {
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Note) GetDeletion() *Deletion {
+	if x != nil {
+		return x.Deletion
+	}
+	return nil
+}
+
+func (x *Note) GetCouncils() []*Council {
+	if x != nil {
+		return x.Councils
+	}
+	return nil
+}
+
+func (x *Note) GetRelays() []string {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+func (x *Note) GetUntold() [][]byte {
+	if x != nil {
+		return x.Untold
+	}
+	return nil
+}
+
+func (x *Note) GetMadeMs() int64 {
+	if x != nil {
+		return x.MadeMs
+	}
+	return 0
+}
+
+func (x *Note) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// Remains says which writes of a deleted strand have committed. It has no name, row, result or message.
+type Remains struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	History   uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	Position  uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Index     uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Devices   []*Remains_Device      `protobuf:"bytes,4,rep,name=devices,proto3" json:"devices,omitempty"`
+	Runs      []*Remains_Run         `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"`
+	LacksRuns bool                   `protobuf:"varint,6,opt,name=lacks_runs,json=lacksRuns,proto3" json:"lacks_runs,omitempty"`
+	Keys      []*Remains_Key         `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Keys that committed before this position may be missing.
+	KeysFrom      uint64 `protobuf:"varint,8,opt,name=keys_from,json=keysFrom,proto3" json:"keys_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remains) Reset() {
+	*x = Remains{}
+	mi := &file_strandline_wire_records_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remains) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remains) ProtoMessage() {}
+
+func (x *Remains) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_wire_records_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remains.ProtoReflect.Descriptor instead.
+func (*Remains) Descriptor() ([]byte, []int) {
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Remains) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Remains) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Remains) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Remains) GetDevices() []*Remains_Device {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+func (x *Remains) GetRuns() []*Remains_Run {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *Remains) GetLacksRuns() bool {
+	if x != nil {
+		return x.LacksRuns
+	}
+	return false
+}
+
+func (x *Remains) GetKeys() []*Remains_Key {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Remains) GetKeysFrom() uint64 {
+	if x != nil {
+		return x.KeysFrom
+	}
+	return 0
+}
+
+// Run is an incarnation's session.
+type Remains_Run struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Floor uint64                 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	// Those from the floor on that have committed, and with no position those that may have.
+	Verdicts      []*Verdict `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remains_Run) Reset() {
+	*x = Remains_Run{}
+	mi := &file_strandline_wire_records_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remains_Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remains_Run) ProtoMessage() {}
+
+func (x *Remains_Run) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_wire_records_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remains_Run.ProtoReflect.Descriptor instead.
+func (*Remains_Run) Descriptor() ([]byte, []int) {
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{16, 0}
+}
+
+func (x *Remains_Run) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Remains_Run) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Remains_Run) GetVerdicts() []*Verdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+type Remains_Key struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"` // or 0 if it only may have committed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remains_Key) Reset() {
+	*x = Remains_Key{}
+	mi := &file_strandline_wire_records_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remains_Key) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remains_Key) ProtoMessage() {}
+
+func (x *Remains_Key) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_wire_records_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remains_Key.ProtoReflect.Descriptor instead.
+func (*Remains_Key) Descriptor() ([]byte, []int) {
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{16, 1}
+}
+
+func (x *Remains_Key) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Remains_Key) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Remains_Key) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+type Remains_Device struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Member        string                 `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remains_Device) Reset() {
+	*x = Remains_Device{}
+	mi := &file_strandline_wire_records_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remains_Device) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remains_Device) ProtoMessage() {}
+
+func (x *Remains_Device) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_wire_records_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remains_Device.ProtoReflect.Descriptor instead.
+func (*Remains_Device) Descriptor() ([]byte, []int) {
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{16, 2}
+}
+
+func (x *Remains_Device) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Remains_Device) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
 var File_strandline_wire_records_proto protoreflect.FileDescriptor
 
 const file_strandline_wire_records_proto_rawDesc = "" +
@@ -1878,7 +2250,7 @@ const file_strandline_wire_records_proto_rawDesc = "" +
 	"\x06leader\x18\x01 \x01(\fR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x0e\n" +
-	"\x02at\x18\x04 \x01(\x03R\x02at\"\xb1\x0e\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\"\xd1\x0e\n" +
 	"\n" +
 	"Membership\x12=\n" +
 	"\vleader_hint\x18\xd2\x01 \x01(\v2\x1b.strandline.wire.LeaderHintR\n" +
@@ -1943,7 +2315,9 @@ const file_strandline_wire_records_proto_rawDesc = "" +
 	"\x0foutline_history\x185 \x01(\x04R\x0eoutlineHistory\x12\x1c\n" +
 	"\treplacing\x18F \x01(\tR\treplacing\x12 \n" +
 	"\voffered_key\x18\xfc\x02 \x01(\tR\n" +
-	"offeredKey\x12#\n" +
+	"offeredKey\x12\x1e\n" +
+	"\n" +
+	"deleted_at\x18\xfd\x02 \x03(\fR\tdeletedAt\x12#\n" +
 	"\rmetered_bytes\x18Z \x01(\x03R\fmeteredBytes\x12\x1a\n" +
 	"\bwatchers\x18[ \x03(\fR\bwatchers\"\x99\x02\n" +
 	"\x06Notice\x120\n" +
@@ -2009,7 +2383,35 @@ const file_strandline_wire_records_proto_rawDesc = "" +
 	"foldedFrom\x12\x12\n" +
 	"\x04more\x18\x05 \x01(\bR\x04moreB\f\n" +
 	"\n" +
-	"_lost_withB8Z6github.com/strandline/strandline/internal/network/wireb\x06proto3"
+	"_lost_with\"\xd2\x01\n" +
+	"\x04Note\x125\n" +
+	"\bdeletion\x18\x01 \x01(\v2\x19.strandline.wire.DeletionR\bdeletion\x124\n" +
+	"\bcouncils\x18\x02 \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\x12\x16\n" +
+	"\x06relays\x18\x03 \x03(\tR\x06relays\x12\x16\n" +
+	"\x06untold\x18\x04 \x03(\fR\x06untold\x12\x17\n" +
+	"\amade_ms\x18\x05 \x01(\x03R\x06madeMs\x12\x14\n" +
+	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\"\x98\x04\n" +
+	"\aRemains\x12\x18\n" +
+	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x129\n" +
+	"\adevices\x18\x04 \x03(\v2\x1f.strandline.wire.Remains.DeviceR\adevices\x120\n" +
+	"\x04runs\x18\x05 \x03(\v2\x1c.strandline.wire.Remains.RunR\x04runs\x12\x1d\n" +
+	"\n" +
+	"lacks_runs\x18\x06 \x01(\bR\tlacksRuns\x120\n" +
+	"\x04keys\x18\a \x03(\v2\x1c.strandline.wire.Remains.KeyR\x04keys\x12\x1b\n" +
+	"\tkeys_from\x18\b \x01(\x04R\bkeysFrom\x1ae\n" +
+	"\x03Run\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\x04R\x05floor\x124\n" +
+	"\bverdicts\x18\x03 \x03(\v2\x18.strandline.wire.VerdictR\bverdicts\x1aM\n" +
+	"\x03Key\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x1a0\n" +
+	"\x06Device\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\tR\x06memberB8Z6github.com/strandline/strandline/internal/network/wireb\x06proto3"
 
 var (
 	file_strandline_wire_records_proto_rawDescOnce sync.Once
@@ -2024,7 +2426,7 @@ func file_strandline_wire_records_proto_rawDescGZIP() []byte {
 }
 
 var file_strandline_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_strandline_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_strandline_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_strandline_wire_records_proto_goTypes = []any{
 	(LogState_Divergence)(0), // 0: strandline.wire.LogState.Divergence
 	(*Batch)(nil),            // 1: strandline.wire.Batch
@@ -2042,40 +2444,52 @@ var file_strandline_wire_records_proto_goTypes = []any{
 	(*Outcome)(nil),          // 13: strandline.wire.Outcome
 	(*QueuedWrite)(nil),      // 14: strandline.wire.QueuedWrite
 	(*DismissedWrite)(nil),   // 15: strandline.wire.DismissedWrite
-	(*Council)(nil),          // 16: strandline.wire.Council
-	(*Claim)(nil),            // 17: strandline.wire.Claim
-	(*Close)(nil),            // 18: strandline.wire.Close
-	(*Failure)(nil),          // 19: strandline.wire.Failure
-	(*Transaction)(nil),      // 20: strandline.wire.Transaction
-	(*Verdict)(nil),          // 21: strandline.wire.Verdict
+	(*Note)(nil),             // 16: strandline.wire.Note
+	(*Remains)(nil),          // 17: strandline.wire.Remains
+	(*Remains_Run)(nil),      // 18: strandline.wire.Remains.Run
+	(*Remains_Key)(nil),      // 19: strandline.wire.Remains.Key
+	(*Remains_Device)(nil),   // 20: strandline.wire.Remains.Device
+	(*Council)(nil),          // 21: strandline.wire.Council
+	(*Claim)(nil),            // 22: strandline.wire.Claim
+	(*Close)(nil),            // 23: strandline.wire.Close
+	(*Failure)(nil),          // 24: strandline.wire.Failure
+	(*Transaction)(nil),      // 25: strandline.wire.Transaction
+	(*Verdict)(nil),          // 26: strandline.wire.Verdict
+	(*Deletion)(nil),         // 27: strandline.wire.Deletion
 }
 var file_strandline_wire_records_proto_depIdxs = []int32{
 	1,  // 0: strandline.wire.Run.rests:type_name -> strandline.wire.Batch
 	5,  // 1: strandline.wire.Config.seats:type_name -> strandline.wire.Seat
-	16, // 2: strandline.wire.Config.councils:type_name -> strandline.wire.Council
-	16, // 3: strandline.wire.SeatChange.council:type_name -> strandline.wire.Council
+	21, // 2: strandline.wire.Config.councils:type_name -> strandline.wire.Council
+	21, // 3: strandline.wire.SeatChange.council:type_name -> strandline.wire.Council
 	0,  // 4: strandline.wire.LogState.divergence:type_name -> strandline.wire.LogState.Divergence
 	8,  // 5: strandline.wire.Membership.leader_hint:type_name -> strandline.wire.LeaderHint
-	16, // 6: strandline.wire.Membership.council:type_name -> strandline.wire.Council
-	17, // 7: strandline.wire.Membership.claims:type_name -> strandline.wire.Claim
+	21, // 6: strandline.wire.Membership.council:type_name -> strandline.wire.Council
+	22, // 7: strandline.wire.Membership.claims:type_name -> strandline.wire.Claim
 	10, // 8: strandline.wire.Membership.notices:type_name -> strandline.wire.Notice
-	18, // 9: strandline.wire.Membership.closed:type_name -> strandline.wire.Close
-	16, // 10: strandline.wire.Membership.gone_back_from:type_name -> strandline.wire.Council
+	23, // 9: strandline.wire.Membership.closed:type_name -> strandline.wire.Close
+	21, // 10: strandline.wire.Membership.gone_back_from:type_name -> strandline.wire.Council
 	9,  // 11: strandline.wire.Membership.unproven:type_name -> strandline.wire.Membership
-	16, // 12: strandline.wire.Notice.former:type_name -> strandline.wire.Council
-	16, // 13: strandline.wire.Notice.recovery:type_name -> strandline.wire.Council
+	21, // 12: strandline.wire.Notice.former:type_name -> strandline.wire.Council
+	21, // 13: strandline.wire.Notice.recovery:type_name -> strandline.wire.Council
 	13, // 14: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
 	12, // 15: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
-	19, // 16: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
-	19, // 17: strandline.wire.Outcome.failed_part:type_name -> strandline.wire.Failure
-	20, // 18: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
-	21, // 19: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
+	24, // 16: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
+	24, // 17: strandline.wire.Outcome.failed_part:type_name -> strandline.wire.Failure
+	25, // 18: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
+	26, // 19: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
 	14, // 20: strandline.wire.DismissedWrite.write:type_name -> strandline.wire.QueuedWrite
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	27, // 21: strandline.wire.Note.deletion:type_name -> strandline.wire.Deletion
+	21, // 22: strandline.wire.Note.councils:type_name -> strandline.wire.Council
+	20, // 23: strandline.wire.Remains.devices:type_name -> strandline.wire.Remains.Device
+	18, // 24: strandline.wire.Remains.runs:type_name -> strandline.wire.Remains.Run
+	19, // 25: strandline.wire.Remains.keys:type_name -> strandline.wire.Remains.Key
+	26, // 26: strandline.wire.Remains.Run.verdicts:type_name -> strandline.wire.Verdict
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_strandline_wire_records_proto_init() }
@@ -2093,7 +2507,7 @@ func file_strandline_wire_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_wire_records_proto_rawDesc), len(file_strandline_wire_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

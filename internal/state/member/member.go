@@ -77,8 +77,11 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, hooks Hooks, keeper Keep
 		Paths: d.Network, Now: d.Now, Mismatch: s.mismatch, MayWrite: s.mayWrite, Panicked: s.Panicked,
 		Hint: m.GetLeaderHint(), Hinted: s.noteHint, MaySendAhead: s.maySendAhead, Level: d.Network.Level,
 		Strand: id, Send: s.Post, Repeat: d.Network.Repeat, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.Membership().GetJoinedAt() },
-		Removed: s.Removed, Learned: s.learned, Heard: hooks.Heard, LookUp: hooks.LookUp, Advice: s.advice,
+		Removed: s.Removed, Learned: s.learned, Heard: hooks.Heard, LookUp: hooks.LookUp, Advice: s.advice, Settle: s.settle,
 	})
+	if s.Deleted() {
+		s.Courier.End(roster.ErrDeleted)
+	}
 	return s
 }
 

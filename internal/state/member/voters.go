@@ -48,7 +48,7 @@ func (s *Strand) ProbeSoon() {
 // AskReadIndex returns the leader's word of a log index that covers every commit acknowledged before the call.
 func (s *Strand) AskReadIndex(ctx context.Context) (*wire.Standing, error) {
 	if s.Removed() {
-		return nil, ErrRemoved
+		return nil, s.WhyRemoved()
 	}
 	asked := s.Membership()
 	claim, err := s.Courier.ReadIndex(ctx)

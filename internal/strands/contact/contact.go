@@ -36,9 +36,9 @@ type Contact struct {
 	// Shelf may be nil. See [live.New].
 	Shelf live.Shelf
 
-	tally                             early.Tally
-	lookingUp, relisting, reoutlining atomic.Bool
-	droppingFallbacks, offering       atomic.Bool
+	tally                                       early.Tally
+	lookingUp, relisting, reoutlining           atomic.Bool
+	droppingFallbacks, offering, notingDeletion atomic.Bool
 	// live is made when it is first needed, which on a host is never.
 	live       *live.Queries
 	makingLive sync.Once

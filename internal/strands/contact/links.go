@@ -6,7 +6,6 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/wire"
-	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/strands/join"
 	"github.com/strandline/strandline/internal/transactions/txn"
@@ -24,7 +23,7 @@ func (c *Contact) NewJoiner(rename func(former string) error, room func() uint32
 		Rename: rename,
 		Submit: func(ctx context.Context, op []byte) (join.Verdict, error) {
 			if c.Removed() {
-				return join.Verdict{}, member.ErrRemoved
+				return join.Verdict{}, c.WhyRemoved()
 			}
 			receipt, err := c.Redeem(ctx, op, room())
 			return join.Verdict{Judged: receipt.Index != 0, Position: receipt.Position, Results: receipt.Results}, err

@@ -27,7 +27,9 @@ func LastResort(strand ids.Strand) [32]byte {
 // record may name relays. It may not if a removed device knows the secret, as it does all that the strand had before its removal.
 func (p *Presence) secretsToPublish() map[[32]byte]bool {
 	namesRelays := map[[32]byte]bool{}
-	if r := p.view.Roster; r != nil && p.circle.Storage {
+	if slices.ContainsFunc(p.view.Membership.GetDeletedAt(), func(d []byte) bool { return bytes.Equal(d, p.Self[:]) }) {
+		namesRelays[LastResort(p.Strand)] = false // it has the note
+	} else if r := p.view.Roster; r != nil && p.circle.Storage {
 		namesRelays[LastResort(p.Strand)] = false
 		for i, key := range r.DiscoveryKeys {
 			namesRelays[key] = i == 0

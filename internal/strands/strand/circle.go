@@ -23,6 +23,7 @@ type circle struct {
 	presence    *discovery.Presence
 	herald      *herald
 	onDismissal func()
+	onDeletion  func(ids.Strand)
 	onPool      func(ids.Strand, *pool.Table)
 	// onJoined is called when an only voter has got a fellow, which could give the strand back to it.
 	onJoined func()
@@ -35,7 +36,7 @@ type circle struct {
 }
 
 func newCircle(l *local.Strand, d *Device, seat *voting.Seat, folded discovery.Dormant) *circle {
-	c := &circle{Strand: l, herald: &herald{Strand: l, seat: seat}, onDismissal: d.Dismissed, onPool: d.PoolChanged, onJoined: d.Moved, lock: task.NewLongLock()}
+	c := &circle{Strand: l, herald: &herald{Strand: l, seat: seat}, onDismissal: d.Dismissed, onDeletion: d.Deleted, onPool: d.PoolChanged, onJoined: d.Moved, lock: task.NewLongLock()}
 	c.presence = folded.Resume(discovery.Options{
 		Strand: l.ID, Self: d.Self, Network: d.Network, OwnRelays: d.Relays, Hidden: d.Hidden, Now: d.Now, Logger: l.Log,
 		Introduce: l.Courier.Introduce,
@@ -83,6 +84,9 @@ func (c *circle) update() {
 	c.Device.Quota.Dismiss(c.ID, dismissed)
 	if dismissed {
 		c.onDismissal()
+	}
+	if holdsDeletion(c.Strand, state) && !c.Deleted() {
+		c.onDeletion(c.ID)
 	}
 	if r != nil && r.Pool != nil && c.onPool != nil && !c.Removed() {
 		c.onPool(c.ID, r.Pool)

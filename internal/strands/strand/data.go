@@ -6,7 +6,6 @@ import (
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/replication/replica"
-	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/transactions/localtxn"
 	"github.com/strandline/strandline/internal/transactions/txn"
 )
@@ -31,7 +30,7 @@ func (s *Strand) WaitReady(ctx context.Context) error {
 	defer done()
 	err = s.local.Replica.Advanced().Until(ctx, func() bool { return s.local.Ready() || s.ReadsStale() || s.local.Removed() })
 	if s.local.Removed() {
-		return member.ErrRemoved
+		return s.local.WhyRemoved()
 	}
 	return err
 }

@@ -96,7 +96,7 @@ func (s *Strand) Spare() bool {
 		return false
 	}
 	state, voters := s.local.Replica.State(), s.local.Courier.Voters()
-	if state.Index == 0 { // a part of a copy is of no use to anyone
+	if state.Index == 0 || s.local.Deleted() { // a part of a copy is of no use to anyone
 		return true
 	}
 	if !s.local.Verified() && !s.openedAsMember { // a restored host may have been added again since

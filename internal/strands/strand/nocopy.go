@@ -10,7 +10,6 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/wire"
-	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/transactions/txn"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -77,7 +76,7 @@ func (s *Strand) announceDrop(ctx context.Context) error {
 // FetchCopy has a device that keeps no copy start on one.
 func (s *Strand) FetchCopy() error {
 	if s.local.Removed() {
-		return member.ErrRemoved
+		return s.local.WhyRemoved()
 	} else if s.IsConfined() {
 		return roster.ErrConfined
 	}

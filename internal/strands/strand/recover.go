@@ -19,6 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/strands/recovery"
 	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // Recovery says where a recovered strand went on from.
@@ -150,7 +151,9 @@ func (h *histories) checkRecoverable(ctx context.Context, o RecoverOptions) erro
 	} else if o.Backup == nil && r == nil && !h.Joined() {
 		return replica.ErrCopying
 	}
-	if h.Removed() {
+	if h.Deleted() {
+		return roster.ErrDeleted
+	} else if h.Removed() {
 		return recovery.ErrNotAdmin
 	}
 	refusal := error(failure.New(failure.Invalid, "%s", h.arbiter.Advice()))

@@ -46,7 +46,13 @@ type Router struct {
 
 // Receive takes a message from an authenticated device, which may be a stranger. It doesn't block.
 func (r *Router) Receive(from ids.Device, e *wire.Envelope) {
-	if r.Ended() || !r.admit(from, e) {
+	if r.Ended() {
+		return
+	}
+	if s := e.GetStanding(); s.GetDeletion() != nil && !holdsDeletion(r.Strand, r.Replica.State()) { // or it has a note of its own to make first
+		r.contact.HeardOfDeletion(s)
+	}
+	if !r.admit(from, e) {
 		return
 	}
 	if r.Membership().Halted() { // so it finds no majority: it sends no write, and takes no verdict or read index

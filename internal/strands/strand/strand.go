@@ -46,6 +46,8 @@ type Device struct {
 	Moved func()
 	// Dismissed is called at each change in a strand that has removed this device as a host. It must not block.
 	Dismissed func()
+	// Deleted is called at each change in a strand whose replica has applied its deletion, until that is recorded. It must not block.
+	Deleted func(ids.Strand)
 	// DroppedCopy is called when a strand has given up its copy by itself, and must be reopened. It must not block.
 	DroppedCopy func(*Strand)
 	// PoolChanged, unless nil, is called at each change in a strand that is a pool. It must not block.
@@ -261,7 +263,7 @@ func (s *Strand) WhileMember(ctx context.Context) (_ context.Context, stop func(
 	unhook := context.AfterFunc(s.local.Context(), func() { cancel(member.ErrClosed) })
 	go func() {
 		if s.local.Replica.Advanced().Until(ctx, s.local.Removed) == nil {
-			cancel(member.ErrRemoved)
+			cancel(s.local.WhyRemoved())
 		}
 	}()
 	return ctx, func() { unhook(); cancel(nil) }

@@ -20,7 +20,6 @@ import (
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/state/local"
-	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/transactions/txn"
 	"github.com/strandline/strandline/internal/transactions/txn/live"
 )
@@ -156,7 +155,7 @@ func (k *KeptViews) Set(ctx context.Context, names []string) error {
 	case len(views) == 0:
 		return k.narrow(ctx, nil)
 	case k.Removed():
-		return member.ErrRemoved
+		return k.WhyRemoved()
 	case !k.KeepsNoCopy():
 		return failure.New(failure.Invalid, "this device keeps all of the strand: run `strandline copy %s drop` first", k.Membership().GetName())
 	}

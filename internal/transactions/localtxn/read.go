@@ -242,7 +242,7 @@ func (r *Reader) ReadIndex(ctx context.Context) (uint64, error) {
 
 func (r *Reader) readIndex(ctx context.Context) (uint64, error) {
 	if r.Removed() {
-		return 0, member.ErrRemoved
+		return 0, r.WhyRemoved()
 	}
 	r.feed.Need(0)
 	before, own := r.Replica.State(), r.Own.Acknowledged()
@@ -315,7 +315,7 @@ func (r *Reader) WaitApplied(ctx context.Context, index uint64) error {
 		switch now := r.Replica.State(); {
 		case now.Usable() && now.Index >= index:
 		case r.Removed():
-			return member.ErrRemoved
+			return r.WhyRemoved()
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case now.Index == state.Index && r.copier.Stuck() || time.Since(began) >= local.LongestCatchUp:

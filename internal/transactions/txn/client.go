@@ -126,7 +126,7 @@ func (c *RemoteClient) askAmong(ctx context.Context, targets func() []ids.Device
 	}
 	defer done()
 	if c.Removed() {
-		return nil, answered, member.ErrRemoved
+		return nil, answered, c.WhyRemoved()
 	}
 	began := time.Now()
 	if err := c.Courier.Find(ctx); err != nil {

@@ -133,5 +133,5 @@ func (s *Submitter) answerRemoved(ctx context.Context, tx *wire.Transaction) (Re
 			return receipt, err
 		}
 	}
-	return Receipt{}, member.ErrRemoved
+	return Receipt{}, s.WhyRemoved()
 }

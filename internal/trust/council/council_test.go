@@ -95,3 +95,28 @@ func TestATicketCrossesOnlyARecoveryThatItsHolderSigned(t *testing.T) {
 		t.Error("the ticket holds for other voters")
 	}
 }
+
+func TestOnlyAMajorityOfTheLastVotersProvesADeletion(t *testing.T) {
+	strand, before := ids.Strand{1}, council.New(0, 4, device(1), device(2))
+	last := signed(strand, council.New(0, 5, device(1), device(2), device(3)), 1, 2)
+	word := func(n byte, id ids.Strand, of *wire.Council) *wire.Signature {
+		return council.SignDeletion(key(n), id, []*wire.Council{of}, of)
+	}
+	for name, c := range map[string]struct {
+		second   *wire.Signature
+		believed bool
+	}{
+		"a majority":                       {word(2, strand, last), true},
+		"one voter twice":                  {word(1, strand, last), false},
+		"a stranger":                       {word(9, strand, last), false},
+		"of another strand":                {word(2, ids.Strand{2}, last), false},
+		"of other voters":                  {word(2, strand, before), false},
+		"by one that stopped a step early": {council.SignDeletion(key(2), strand, []*wire.Council{before}, last), true},
+		"by one of a false strand":         {council.SignDeletion(key(2), strand, []*wire.Council{council.New(0, 4, device(2), device(9))}, last), false},
+	} {
+		proof := &wire.Deletion{Signatures: []*wire.Signature{word(1, strand, last), c.second}}
+		if believed := council.ProveDeletion(strand, last, proof) != nil; believed != c.believed {
+			t.Errorf("%s: believed = %v", name, believed)
+		}
+	}
+}

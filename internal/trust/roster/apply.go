@@ -171,6 +171,8 @@ func (c *change) applySetting(m *rosterpb.Op) error {
 		return c.rename(op.Rename)
 	case *rosterpb.Op_EraseNames:
 		return c.eraseNames(op.EraseNames)
+	case *rosterpb.Op_Delete:
+		return c.deleteStrand()
 	case *rosterpb.Op_EnrolKey:
 		return c.enrolKey(op.EnrolKey)
 	case *rosterpb.Op_PushAddress:

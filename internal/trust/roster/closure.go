@@ -91,7 +91,9 @@ func (r *Roster) Closed() error {
 // ShutTo is Shut for a transaction, whose op is nil if it is SQL. What the voters need to keep their quorum still commits.
 func (r *Roster) ShutTo(op []byte) error {
 	reason := r.Shut()
-	if reason == nil && len(r.Leaving()) == 0 {
+	if r.Deleted {
+		return ErrDeleted
+	} else if reason == nil && len(r.Leaving()) == 0 {
 		return nil
 	}
 	m, _ := decode(op) // SQL decodes as no change

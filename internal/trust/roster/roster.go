@@ -43,6 +43,8 @@ type Roster struct {
 	Forgettings   Forgettings
 	// ForgetsKeys says that an admin has given the standing order to forget idempotency keys once they are spent.
 	ForgetsKeys bool
+	// Deleted says that an admin has ended the strand. No later change is taken.
+	Deleted bool
 	// Closure is nil until a recovery has reached this history, or one that it descends from.
 	Closure *wire.Closure
 	// Pool is nil unless the strand is a pool, and Pooled until it has been handed to one.

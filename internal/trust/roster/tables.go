@@ -158,7 +158,7 @@ func (r *Roster) addSettings(w *row) {
 	r.Migrations.load(&s)
 	r.listsPush, r.Confines, r.listsPersonalKeys = s.ListsPush, s.Confines, s.ListsPersonalKeys
 	r.Changelog = Changelog{time.Duration(s.KeepChangelogNs), s.ChangelogFrom, s.ChangelogBeganMs, s.ChangelogErasedMs}
-	r.joinedAt = s.JoinedAt
+	r.joinedAt, r.Deleted = s.JoinedAt, s.Deleted
 	for _, k := range s.DiscoveryKeys {
 		r.DiscoveryKeys, r.eras = append(r.DiscoveryKeys, w.key(k.Key)), append(r.eras, k.Era)
 	}
@@ -209,7 +209,7 @@ func (r *Roster) addInvitation(w *row) {
 
 func (r *Roster) saveSettings(s programs.System) error {
 	m := &rosterpb.Settings{Version: version, Name: r.Name, DefaultCan: r.DefaultCaps.String(), Relays: r.Relays}
-	m.Level, m.ReadLevel = uint32(r.Level), uint32(r.ReadLevel)
+	m.Level, m.ReadLevel, m.Deleted = uint32(r.Level), uint32(r.ReadLevel), r.Deleted
 	m.NamesDevices, m.HasAliases, m.DefaultStorage = r.namesDevices, r.hasAliases, r.defaultStorage[:]
 	m.HasStoodIn, m.StorageGrantedAt, m.ListsNoCopy = r.hasStoodIn, r.storageGrantedAt, r.listsNoCopy
 	m.Closure, m.Promoted = r.encodeClosure(), r.promoted

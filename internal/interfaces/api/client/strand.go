@@ -167,6 +167,11 @@ func (s *Strand) Address(ctx context.Context) (string, error) {
 	return reply.Address, err
 }
 
+// Delete ends the strand for good.
+func (s *Strand) Delete(ctx context.Context) error {
+	return s.do(ctx, http.MethodPost, "/delete", nil)
+}
+
 // Leave removes the node's own member.
 func (s *Strand) Leave(ctx context.Context) (strandline.Position, error) {
 	return s.commit(ctx, http.MethodPost, "/leave", nil)

@@ -58,6 +58,7 @@ type Op struct {
 	//	*Op_Rename
 	//	*Op_EraseNames
 	//	*Op_EnrolKey
+	//	*Op_Delete
 	//	*Op_Dismiss
 	Change         isOp_Change `protobuf_oneof:"change"`
 	Endorsement    []byte      `protobuf:"bytes,11,opt,name=endorsement,proto3" json:"endorsement,omitempty"`                              // with take_seat: the device's signature on the last recovery's council, if there is one
@@ -400,6 +401,15 @@ func (x *Op) GetEnrolKey() *PersonalKey {
 	return nil
 }
 
+func (x *Op) GetDelete() bool {
+	if x != nil {
+		if x, ok := x.Change.(*Op_Delete); ok {
+			return x.Delete
+		}
+	}
+	return false
+}
+
 func (x *Op) GetDismiss() []byte {
 	if x != nil {
 		if x, ok := x.Change.(*Op_Dismiss); ok {
@@ -569,6 +579,10 @@ type Op_EnrolKey struct {
 	EnrolKey *PersonalKey `protobuf:"bytes,180,opt,name=enrol_key,json=enrolKey,proto3,oneof"` // for the actor
 }
 
+type Op_Delete struct {
+	Delete bool `protobuf:"varint,184,opt,name=delete,proto3,oneof"` // the strand, for good
+}
+
 type Op_Dismiss struct {
 	Dismiss []byte `protobuf:"bytes,95,opt,name=dismiss,proto3,oneof"` // a host that the strand's pool takes away
 }
@@ -636,6 +650,8 @@ func (*Op_Rename) isOp_Change() {}
 func (*Op_EraseNames) isOp_Change() {}
 
 func (*Op_EnrolKey) isOp_Change() {}
+
+func (*Op_Delete) isOp_Change() {}
 
 func (*Op_Dismiss) isOp_Change() {}
 
@@ -1368,38 +1384,39 @@ type Settings struct {
 	Name                 string            `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	DefaultCan           string            `protobuf:"bytes,3,opt,name=default_can,json=defaultCan,proto3" json:"default_can,omitempty"`
 	Relays               []string          `protobuf:"bytes,4,rep,name=relays,proto3" json:"relays,omitempty"`
-	DiscoveryKeys        []*DiscoveryKey   `protobuf:"bytes,5,rep,name=discovery_keys,json=discoveryKeys,proto3" json:"discovery_keys,omitempty"`                                                               // newest first
-	NamesDevices         bool              `protobuf:"varint,6,opt,name=names_devices,json=namesDevices,proto3" json:"names_devices,omitempty"`                                                                 // strand_private_device_names exists
-	DefaultStorage       []byte            `protobuf:"bytes,7,opt,name=default_storage,json=defaultStorage,proto3" json:"default_storage,omitempty"`                                                            // the device that created or recovered the strand, and stores it whenever there are too few hosts
-	HasAliases           bool              `protobuf:"varint,8,opt,name=has_aliases,json=hasAliases,proto3" json:"has_aliases,omitempty"`                                                                       // strand_private_aliases exists
-	Closure              []byte            `protobuf:"bytes,70,opt,name=closure,proto3" json:"closure,omitempty"`                                                                                               // a wire.Closure, once a recovery has reached this history
-	Promoted             map[string]uint64 `protobuf:"bytes,10,rep,name=promoted,proto3" json:"promoted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                  // for each member that a grant has made an admin, a log index from just before the last such grant
-	HasStoodIn           bool              `protobuf:"varint,30,opt,name=has_stood_in,json=hasStoodIn,proto3" json:"has_stood_in,omitempty"`                                                                    // default_storage has been given storage again since the hosts first took over
-	StorageGrantedAt     uint64            `protobuf:"varint,31,opt,name=storage_granted_at,json=storageGrantedAt,proto3" json:"storage_granted_at,omitempty"`                                                  // a log index from just before the last grant of storage
-	ListsNoCopy          bool              `protobuf:"varint,32,opt,name=lists_no_copy,json=listsNoCopy,proto3" json:"lists_no_copy,omitempty"`                                                                 // strand_private_no_copy exists
-	Level                uint32            `protobuf:"varint,20,opt,name=level,proto3" json:"level,omitempty"`                                                                                                  // the strand's; see package level
-	ReadLevel            uint32            `protobuf:"varint,21,opt,name=read_level,json=readLevel,proto3" json:"read_level,omitempty"`                                                                         // no program of a lower level may read the application's tables
-	Restores             []*Restore        `protobuf:"bytes,50,rep,name=restores,proto3" json:"restores,omitempty"`                                                                                             // the latest, oldest first
-	KeyLifetimeMs        int64             `protobuf:"varint,80,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"`                                                           // of idempotency keys, or 0 for the default
-	ShorterKeyLifetimeMs []int64           `protobuf:"varint,81,rep,packed,name=shorter_key_lifetime_ms,json=shorterKeyLifetimeMs,proto3" json:"shorter_key_lifetime_ms,omitempty"`                             // each that has been lengthened lately
-	ShorterKeysEndMs     []int64           `protobuf:"varint,82,rep,packed,name=shorter_keys_end_ms,json=shorterKeysEndMs,proto3" json:"shorter_keys_end_ms,omitempty"`                                         // for each of those, when the last key that was given it expires
-	LongerKeyLifetimeMs  int64             `protobuf:"varint,83,opt,name=longer_key_lifetime_ms,json=longerKeyLifetimeMs,proto3" json:"longer_key_lifetime_ms,omitempty"`                                       // the life before the last shortening, for which queued writes may go on waiting
-	LongerKeysEndMs      int64             `protobuf:"varint,84,opt,name=longer_keys_end_ms,json=longerKeysEndMs,proto3" json:"longer_keys_end_ms,omitempty"`                                                   // until this time
-	ForgetsKeys          bool              `protobuf:"varint,85,opt,name=forgets_keys,json=forgetsKeys,proto3" json:"forgets_keys,omitempty"`                                                                   // an admin has given the standing order
-	Forgettings          []*Forgetting     `protobuf:"bytes,86,rep,name=forgettings,proto3" json:"forgettings,omitempty"`                                                                                       // the last whose keys may have been dropped, and those since
-	Roles                map[string]string `protobuf:"bytes,100,rep,name=roles,proto3" json:"roles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                        // the capabilities of each but the default one
-	ListsRoles           bool              `protobuf:"varint,101,opt,name=lists_roles,json=listsRoles,proto3" json:"lists_roles,omitempty"`                                                                     // strand_private_roles exists
-	MigrationKey         []byte            `protobuf:"bytes,102,opt,name=migration_key,json=migrationKey,proto3" json:"migration_key,omitempty"`                                                                // signs the migrations that any member may apply
-	MigrationVersion     int64             `protobuf:"varint,103,opt,name=migration_version,json=migrationVersion,proto3" json:"migration_version,omitempty"`                                                   // of the last migration that ran
-	MigrationNumber      int64             `protobuf:"varint,104,opt,name=migration_number,json=migrationNumber,proto3" json:"migration_number,omitempty"`                                                      // in that one's name
-	MigrationSteps       []*MigrationStep  `protobuf:"bytes,120,rep,name=migration_steps,json=migrationSteps,proto3" json:"migration_steps,omitempty"`                                                          // the latest changes of those two, oldest first
-	MigrationFloor       *MigrationStep    `protobuf:"bytes,161,opt,name=migration_floor,json=migrationFloor,proto3" json:"migration_floor,omitempty"`                                                          // the highest version and number that have run but are not among those; it has no position
-	MigrationDigest      uint64            `protobuf:"fixed64,131,opt,name=migration_digest,json=migrationDigest,proto3" json:"migration_digest,omitempty"`                                                     // of the last migration's text, or 0 if that is not known
-	SkippedAfter         int64             `protobuf:"varint,141,opt,name=skipped_after,json=skippedAfter,proto3" json:"skipped_after,omitempty"`                                                               // the last migration whose changes the roles are known to have had
-	SkippedThrough       int64             `protobuf:"varint,142,opt,name=skipped_through,json=skippedThrough,proto3" json:"skipped_through,omitempty"`                                                         // the user_version of a file that has taken the tables further, or 0
-	KeepChangelogNs      int64             `protobuf:"varint,105,opt,name=keep_changelog_ns,json=keepChangelogNs,proto3" json:"keep_changelog_ns,omitempty"`                                                    // or 0 if none is kept
-	ChangelogFrom        uint64            `protobuf:"varint,106,opt,name=changelog_from,json=changelogFrom,proto3" json:"changelog_from,omitempty"`                                                            // the position at which one last began
-	ListsPersonalKeys    bool              `protobuf:"varint,180,opt,name=lists_personal_keys,json=listsPersonalKeys,proto3" json:"lists_personal_keys,omitempty"`                                              // strand_private_personal_keys exists
+	DiscoveryKeys        []*DiscoveryKey   `protobuf:"bytes,5,rep,name=discovery_keys,json=discoveryKeys,proto3" json:"discovery_keys,omitempty"`                                              // newest first
+	NamesDevices         bool              `protobuf:"varint,6,opt,name=names_devices,json=namesDevices,proto3" json:"names_devices,omitempty"`                                                // strand_private_device_names exists
+	DefaultStorage       []byte            `protobuf:"bytes,7,opt,name=default_storage,json=defaultStorage,proto3" json:"default_storage,omitempty"`                                           // the device that created or recovered the strand, and stores it whenever there are too few hosts
+	HasAliases           bool              `protobuf:"varint,8,opt,name=has_aliases,json=hasAliases,proto3" json:"has_aliases,omitempty"`                                                      // strand_private_aliases exists
+	Closure              []byte            `protobuf:"bytes,70,opt,name=closure,proto3" json:"closure,omitempty"`                                                                              // a wire.Closure, once a recovery has reached this history
+	Promoted             map[string]uint64 `protobuf:"bytes,10,rep,name=promoted,proto3" json:"promoted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // for each member that a grant has made an admin, a log index from just before the last such grant
+	HasStoodIn           bool              `protobuf:"varint,30,opt,name=has_stood_in,json=hasStoodIn,proto3" json:"has_stood_in,omitempty"`                                                   // default_storage has been given storage again since the hosts first took over
+	StorageGrantedAt     uint64            `protobuf:"varint,31,opt,name=storage_granted_at,json=storageGrantedAt,proto3" json:"storage_granted_at,omitempty"`                                 // a log index from just before the last grant of storage
+	ListsNoCopy          bool              `protobuf:"varint,32,opt,name=lists_no_copy,json=listsNoCopy,proto3" json:"lists_no_copy,omitempty"`                                                // strand_private_no_copy exists
+	Level                uint32            `protobuf:"varint,20,opt,name=level,proto3" json:"level,omitempty"`                                                                                 // the strand's; see package level
+	ReadLevel            uint32            `protobuf:"varint,21,opt,name=read_level,json=readLevel,proto3" json:"read_level,omitempty"`                                                        // no program of a lower level may read the application's tables
+	Restores             []*Restore        `protobuf:"bytes,50,rep,name=restores,proto3" json:"restores,omitempty"`                                                                            // the latest, oldest first
+	KeyLifetimeMs        int64             `protobuf:"varint,80,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"`                                          // of idempotency keys, or 0 for the default
+	ShorterKeyLifetimeMs []int64           `protobuf:"varint,81,rep,packed,name=shorter_key_lifetime_ms,json=shorterKeyLifetimeMs,proto3" json:"shorter_key_lifetime_ms,omitempty"`            // each that has been lengthened lately
+	ShorterKeysEndMs     []int64           `protobuf:"varint,82,rep,packed,name=shorter_keys_end_ms,json=shorterKeysEndMs,proto3" json:"shorter_keys_end_ms,omitempty"`                        // for each of those, when the last key that was given it expires
+	LongerKeyLifetimeMs  int64             `protobuf:"varint,83,opt,name=longer_key_lifetime_ms,json=longerKeyLifetimeMs,proto3" json:"longer_key_lifetime_ms,omitempty"`                      // the life before the last shortening, for which queued writes may go on waiting
+	LongerKeysEndMs      int64             `protobuf:"varint,84,opt,name=longer_keys_end_ms,json=longerKeysEndMs,proto3" json:"longer_keys_end_ms,omitempty"`                                  // until this time
+	ForgetsKeys          bool              `protobuf:"varint,85,opt,name=forgets_keys,json=forgetsKeys,proto3" json:"forgets_keys,omitempty"`                                                  // an admin has given the standing order
+	Forgettings          []*Forgetting     `protobuf:"bytes,86,rep,name=forgettings,proto3" json:"forgettings,omitempty"`                                                                      // the last whose keys may have been dropped, and those since
+	Roles                map[string]string `protobuf:"bytes,100,rep,name=roles,proto3" json:"roles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`       // the capabilities of each but the default one
+	ListsRoles           bool              `protobuf:"varint,101,opt,name=lists_roles,json=listsRoles,proto3" json:"lists_roles,omitempty"`                                                    // strand_private_roles exists
+	MigrationKey         []byte            `protobuf:"bytes,102,opt,name=migration_key,json=migrationKey,proto3" json:"migration_key,omitempty"`                                               // signs the migrations that any member may apply
+	MigrationVersion     int64             `protobuf:"varint,103,opt,name=migration_version,json=migrationVersion,proto3" json:"migration_version,omitempty"`                                  // of the last migration that ran
+	MigrationNumber      int64             `protobuf:"varint,104,opt,name=migration_number,json=migrationNumber,proto3" json:"migration_number,omitempty"`                                     // in that one's name
+	MigrationSteps       []*MigrationStep  `protobuf:"bytes,120,rep,name=migration_steps,json=migrationSteps,proto3" json:"migration_steps,omitempty"`                                         // the latest changes of those two, oldest first
+	MigrationFloor       *MigrationStep    `protobuf:"bytes,161,opt,name=migration_floor,json=migrationFloor,proto3" json:"migration_floor,omitempty"`                                         // the highest version and number that have run but are not among those; it has no position
+	MigrationDigest      uint64            `protobuf:"fixed64,131,opt,name=migration_digest,json=migrationDigest,proto3" json:"migration_digest,omitempty"`                                    // of the last migration's text, or 0 if that is not known
+	SkippedAfter         int64             `protobuf:"varint,141,opt,name=skipped_after,json=skippedAfter,proto3" json:"skipped_after,omitempty"`                                              // the last migration whose changes the roles are known to have had
+	SkippedThrough       int64             `protobuf:"varint,142,opt,name=skipped_through,json=skippedThrough,proto3" json:"skipped_through,omitempty"`                                        // the user_version of a file that has taken the tables further, or 0
+	KeepChangelogNs      int64             `protobuf:"varint,105,opt,name=keep_changelog_ns,json=keepChangelogNs,proto3" json:"keep_changelog_ns,omitempty"`                                   // or 0 if none is kept
+	ChangelogFrom        uint64            `protobuf:"varint,106,opt,name=changelog_from,json=changelogFrom,proto3" json:"changelog_from,omitempty"`                                           // the position at which one last began
+	ListsPersonalKeys    bool              `protobuf:"varint,180,opt,name=lists_personal_keys,json=listsPersonalKeys,proto3" json:"lists_personal_keys,omitempty"`                             // strand_private_personal_keys exists
+	Deleted              bool              `protobuf:"varint,181,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	ListsPush            bool              `protobuf:"varint,107,opt,name=lists_push,json=listsPush,proto3" json:"lists_push,omitempty"`                                                                        // strand_private_push exists
 	JoinedAt             map[string]uint64 `protobuf:"bytes,108,rep,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // the position at which a member joined, if it has lost its first device while a changelog was kept
 	ChangelogBeganMs     int64             `protobuf:"varint,109,opt,name=changelog_began_ms,json=changelogBeganMs,proto3" json:"changelog_began_ms,omitempty"`                                                 // the time of changelog_from, or 0 if that was before level 3
@@ -1695,6 +1712,13 @@ func (x *Settings) GetChangelogFrom() uint64 {
 func (x *Settings) GetListsPersonalKeys() bool {
 	if x != nil {
 		return x.ListsPersonalKeys
+	}
+	return false
+}
+
+func (x *Settings) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
 	}
 	return false
 }
@@ -2402,7 +2426,7 @@ var File_strandline_rosterpb_roster_proto protoreflect.FileDescriptor
 
 const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\n" +
-	" strandline/rosterpb/roster.proto\x12\x11strandline.roster\"\xf1\f\n" +
+	" strandline/rosterpb/roster.proto\x12\x11strandline.roster\"\x8c\r\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -2441,7 +2465,8 @@ const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\x06rename\x18\xb6\x01 \x01(\v2\x1d.strandline.roster.NameDeviceH\x00R\x06rename\x12\"\n" +
 	"\verase_names\x18\xb7\x01 \x01(\tH\x00R\n" +
 	"eraseNames\x12>\n" +
-	"\tenrol_key\x18\xb4\x01 \x01(\v2\x1e.strandline.roster.PersonalKeyH\x00R\benrolKey\x12\x1a\n" +
+	"\tenrol_key\x18\xb4\x01 \x01(\v2\x1e.strandline.roster.PersonalKeyH\x00R\benrolKey\x12\x19\n" +
+	"\x06delete\x18\xb8\x01 \x01(\bH\x00R\x06delete\x12\x1a\n" +
 	"\adismiss\x18_ \x01(\fH\x00R\adismiss\x12 \n" +
 	"\vendorsement\x18\v \x01(\fR\vendorsement\x12\x1e\n" +
 	"\n" +
@@ -2502,7 +2527,7 @@ const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\a \x01(\tR\x04kind\x12\x12\n" +
-	"\x04role\x18\b \x01(\tR\x04role\"\xad\x10\n" +
+	"\x04role\x18\b \x01(\tR\x04role\"\xc8\x10\n" +
 	"\bSettings\x12\x1b\n" +
 	"\bconfines\x18\xaa\x01 \x01(\bR\bconfines\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
@@ -2546,7 +2571,8 @@ const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\x0fskipped_through\x18\x8e\x01 \x01(\x03R\x0eskippedThrough\x12*\n" +
 	"\x11keep_changelog_ns\x18i \x01(\x03R\x0fkeepChangelogNs\x12%\n" +
 	"\x0echangelog_from\x18j \x01(\x04R\rchangelogFrom\x12/\n" +
-	"\x13lists_personal_keys\x18\xb4\x01 \x01(\bR\x11listsPersonalKeys\x12\x1d\n" +
+	"\x13lists_personal_keys\x18\xb4\x01 \x01(\bR\x11listsPersonalKeys\x12\x19\n" +
+	"\adeleted\x18\xb5\x01 \x01(\bR\adeleted\x12\x1d\n" +
 	"\n" +
 	"lists_push\x18k \x01(\bR\tlistsPush\x12F\n" +
 	"\tjoined_at\x18l \x03(\v2).strandline.roster.Settings.JoinedAtEntryR\bjoinedAt\x12,\n" +
@@ -2734,6 +2760,7 @@ func file_strandline_rosterpb_roster_proto_init() {
 		(*Op_Rename)(nil),
 		(*Op_EraseNames)(nil),
 		(*Op_EnrolKey)(nil),
+		(*Op_Delete)(nil),
 		(*Op_Dismiss)(nil),
 	}
 	type x struct{}
