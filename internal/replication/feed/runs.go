@@ -20,7 +20,9 @@ const (
 	// An entry over maxRunEntry has been compressed already.
 	maxRunEntry = 1200
 	// runLevel is the fastest that finds those matches.
-	runLevel = 5
+	runLevel = 4
+	// A run of up to plainRun bytes has too few to be worth the compressor's cold tables, and is stored as it is.
+	plainRun = 800
 )
 
 var (
@@ -75,11 +77,16 @@ func leadingRun(entries []*wire.Entry) *wire.Run {
 }
 
 func deflate(run *wire.Run) []byte {
+	plain := wire.Marshal(run)
+	if n := uint16(len(plain)); len(plain) <= plainRun {
+		const lastStoredBlock = 1 // RFC 1951, 3.2.4
+		return append([]byte{lastStoredBlock, byte(n), byte(n >> 8), ^byte(n), ^byte(n >> 8)}, plain...)
+	}
 	w, _ := deflaters.Get().(*flate.Writer)
 	defer deflaters.Put(w)
 	var out bytes.Buffer
 	w.Reset(&out)
-	_, _ = w.Write(wire.Marshal(run)) // a buffer takes everything
+	_, _ = w.Write(plain) // a buffer takes everything
 	_ = w.Close()
 	return out.Bytes()
 }

@@ -1,7 +1,9 @@
 package feed
 
 import (
+	"bytes"
 	"slices"
+	"strings"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -51,6 +53,16 @@ func TestRunsUnpackToTheSameEntries(t *testing.T) {
 			t.Fatalf("%v became %v", entries, unpacked)
 		}
 	})
+}
+
+func TestOnlyALongRunIsCompressed(t *testing.T) {
+	for count, compressed := range map[int]bool{10: false, 200: true} {
+		entries := logOf(strings.Repeat(".", count))
+		packed, plain := packRuns(entries)[0], wire.Marshal(leadingRun(entries))
+		if unpacked, err := unpack(packed); err != nil || len(unpacked) != count || bytes.HasSuffix(packed.GetData(), plain) == compressed {
+			t.Errorf("%d entries of %d bytes took %d, and gave %d back: %v", count, len(plain), len(packed.GetData()), len(unpacked), err)
+		}
+	}
 }
 
 func TestARunIsOfUseFromAnyOfItsEntries(t *testing.T) {
