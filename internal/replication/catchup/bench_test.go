@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/disk/pages"
 )
 
@@ -40,5 +42,23 @@ func BenchmarkJoin(b *testing.B) {
 			stop()
 			b.ReportMetric(float64(peak)/1e6, "peak-MB")
 		})
+	}
+}
+
+// BenchmarkServePages shows the garbage that a donor makes for each reply.
+func BenchmarkServePages(b *testing.B) {
+	donor := newWorld(b).add().commit(maxGet, 0)
+	request := getRequest(donor.ask(0, openRequest(1)).GetOffer().GetState(), maxGet)
+	request.Version = version
+	for n := range request.GetGet().GetPages() {
+		request.GetGet().Pages[n] = uint32(n)
+	}
+	encoded, _ := proto.Marshal(request)
+	b.ReportAllocs()
+	for b.Loop() {
+		donor.ask(0, openRequest(1))
+		reply, err := donor.donor.Serve(b.Context(), ids.Device{0xff}, strand, donor.holdings(), encoded)
+		ok(b, err)
+		b.ReportMetric(float64(len(reply)), "sent-B/op")
 	}
 }

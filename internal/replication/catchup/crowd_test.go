@@ -68,7 +68,7 @@ func TestShortTransfersAndStorageDontWaitBehindACrowd(t *testing.T) {
 		}
 		pressing := donor.holdings()
 		pressing.Pressing = true
-		if reply, err := donor.donor.serve(t.Context(), visitor{strand: strand}, pressing, openRequest(1e5)); reply.GetOffer() == nil {
+		if reply, err := donor.donor.serve(t.Context(), visitor{strand: strand}, pressing, newJob(pressing, openRequest(1e5))); reply.GetOffer() == nil {
 			t.Errorf("a storage member got %v, %v", reply, err)
 		}
 	})

@@ -145,7 +145,7 @@ func TestTheLogIsHeldBetweenReadingAHeadAndPinningIt(t *testing.T) {
 			}
 			return head
 		}}
-		_, err := donor.donor.serve(t.Context(), visitor{strand: strand}, overtaken, openRequest(0))
+		_, err := donor.donor.serve(t.Context(), visitor{strand: strand}, overtaken, newJob(overtaken, openRequest(0)))
 		ok(t, err)
 		if needed, _ := donor.donor.OldestPin(strand); needed != 1 {
 			t.Errorf("the log is held after %d, want 1", needed)

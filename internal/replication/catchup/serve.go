@@ -64,7 +64,9 @@ func (d *Donor) Serve(ctx context.Context, from ids.Device, strand ids.Strand, h
 	if !wellFormed(r) {
 		return nil, errBadRequest
 	}
-	reply, err := d.serve(ctx, visitor{strand, from}, h, r)
+	j := newJob(h, r)
+	defer j.recycle()
+	reply, err := d.serve(ctx, visitor{strand, from}, h, j)
 	switch {
 	case errors.Is(err, store.ErrSnapshotExpired), errors.Is(err, errLogGone):
 		reply = refuse(catchuppb.Refusal_GONE)
@@ -125,6 +127,19 @@ type job struct {
 	visit    *visit
 	snapshot *store.Snapshot // retained
 	tail     *tail
+	// contents holds the reply's bulk until that has been encoded. A job has none while it waits.
+	contents *pageBuffer
+}
+
+func newJob(h Holdings, r *catchuppb.Request) *job {
+	weight := len(r.GetGet().GetPages()) + logWeight(uint64(r.GetTail().GetLength()))
+	return &job{request: r, log: h.Log, since: h.Since, claim: claim{weight, r.GetRemaining(), h.Pressing}}
+}
+
+func (j *job) recycle() {
+	if j.contents != nil {
+		buffers.Put(j.contents)
+	}
 }
 
 // suits reports whether a state is new enough to be offered.
@@ -132,9 +147,8 @@ func (j *job) suits(s *store.Snapshot) bool {
 	return s.Mark().Index >= j.request.GetOpen().GetAtLeast() && s.Mark().Position >= j.since
 }
 
-func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb.Request) (reply *catchuppb.Reply, err error) {
-	weight := len(r.GetGet().GetPages()) + logWeight(uint64(r.GetTail().GetLength()))
-	j := &job{request: r, log: h.Log, since: h.Since, claim: claim{weight, r.GetRemaining(), h.Pressing}}
+func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, j *job) (reply *catchuppb.Reply, err error) {
+	r := j.request
 	// A strand waits for its storage members, and a person for a first copy. The rest have a replica that can be read meanwhile.
 	class := loop.Copies
 	if h.Pressing || r.GetOpen().GetEmpty() {
@@ -269,23 +283,24 @@ func (d *Donor) admit(who visitor, head *store.Snapshot, j *job) (refusal *catch
 }
 
 func (j *job) answer(hurried bool) (*catchuppb.Reply, error) {
-	switch r, s := j.request, j.snapshot; {
+	j.contents = buffers.Get().(*pageBuffer)
+	switch r, s, room := j.request, j.snapshot, j.contents[:0]; {
 	case r.GetOpen() != nil:
-		offer, err := offer(s, j.log, r.GetOpen())
+		offer, err := offer(room, s, j.log, r.GetOpen())
 		return &catchuppb.Reply{Kind: &catchuppb.Reply_Offer{Offer: offer}}, err
 	case r.GetCompare() != nil:
 		differences, err := compare(s, r.GetCompare())
 		return &catchuppb.Reply{Kind: &catchuppb.Reply_Differences{Differences: differences}}, err
 	case r.GetTail() != nil:
-		piece, err := j.tail.read(j.log, s.Mark().Index, r.GetTail().GetOffset(), r.GetTail().GetLength())
+		piece, err := j.tail.read(room, j.log, s.Mark().Index, r.GetTail().GetOffset(), r.GetTail().GetLength())
 		return &catchuppb.Reply{Kind: &catchuppb.Reply_Piece{Piece: piece}}, err
 	default:
-		found, err := get(s, r.GetGet(), hurried)
+		found, err := get(room, s, r.GetGet(), hurried)
 		return &catchuppb.Reply{Kind: &catchuppb.Reply_Pages{Pages: found}}, err
 	}
 }
 
-func offer(s *store.Snapshot, log Log, open *catchuppb.Open) (o *catchuppb.Offer, err error) {
+func offer(room []byte, s *store.Snapshot, log Log, open *catchuppb.Open) (o *catchuppb.Offer, err error) {
 	m := s.Mark()
 	o = &catchuppb.Offer{
 		State: &catchuppb.State{Index: m.Index, Checksum: uint64(m.Checksum)},
@@ -301,7 +316,7 @@ func offer(s *store.Snapshot, log Log, open *catchuppb.Open) (o *catchuppb.Offer
 		for n := range all {
 			all[n] = uint32(n)
 		}
-		o.Contents, err = pack(s, all)
+		o.Contents, err = pack(room, s, all)
 	}
 	return o, err
 }
@@ -322,7 +337,7 @@ func compare(s *store.Snapshot, c *catchuppb.Compare) (*catchuppb.Differences, e
 	return differences, nil
 }
 
-func get(s *store.Snapshot, g *catchuppb.Get, plain bool) (found *catchuppb.Pages, err error) {
+func get(room []byte, s *store.Snapshot, g *catchuppb.Get, plain bool) (found *catchuppb.Pages, err error) {
 	found = &catchuppb.Pages{Plain: plain}
 	var present []uint32
 	for i, n := range g.GetPages() {
@@ -341,19 +356,19 @@ func get(s *store.Snapshot, g *catchuppb.Get, plain bool) (found *catchuppb.Page
 		}
 	}
 	if plain {
-		found.Contents, err = readInto(make([]byte, len(present)*pages.Size), s, present)
+		found.Contents, err = readInto(room[:cap(room)], s, present)
 	} else {
-		found.Contents, err = pack(s, present)
+		found.Contents, err = pack(room, s, present)
 	}
 	return found, err
 }
 
-// pack returns some pages, compressed.
-func pack(s *store.Snapshot, numbers []uint32) ([]byte, error) {
+// pack appends some pages, compressed.
+func pack(dst []byte, s *store.Snapshot, numbers []uint32) ([]byte, error) {
 	buffer := buffers.Get().(*pageBuffer)
 	defer buffers.Put(buffer)
 	plain, err := readInto(buffer[:], s, numbers)
-	return pages.Compress(make([]byte, 0, len(plain)*3/4), plain), err
+	return pages.Compress(dst, plain), err
 }
 
 // readInto returns the part of buffer that it has filled with some pages.

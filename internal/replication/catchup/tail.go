@@ -51,14 +51,14 @@ type block struct {
 	from, to    uint64
 }
 
-// read returns part of the stream, which ends with the entry at head.
-func (t *tail) read(log Log, head, offset uint64, length uint32) (*catchuppb.Piece, error) {
+// read returns part of the stream, which ends with the entry at head. It appends the bytes to room.
+func (t *tail) read(room []byte, log Log, head, offset uint64, length uint32) (*catchuppb.Piece, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if log == nil || offset > t.end().to+maxEntry+maxAhead {
 		return nil, errLogGone
 	}
-	piece, end := &catchuppb.Piece{Data: make([]byte, 0, length)}, offset+uint64(length)
+	piece, end := &catchuppb.Piece{Data: room}, offset+uint64(length)
 	for offset < end && (offset < t.end().to || t.end().last < head) {
 		b := block{after: t.end().last, last: head, from: t.end().to}
 		if offset < b.from {
