@@ -29,8 +29,9 @@ const (
 	behind = 500 * time.Microsecond
 	// longestTurn is how long a flush waits for the other tasks to run out.
 	longestTurn = 2 * time.Millisecond
-	// parkedFor is how long a goroutine outlives its last step.
-	parkedFor = time.Second
+	// parkedFor is how long a goroutine outlives its last step. A busy host's cores and detached steps take about maxParked,
+	// and a new one would have to grow its stack to SQLite's depth.
+	parkedFor, maxParked = time.Second, 8
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -42,6 +43,7 @@ type Loop struct {
 	owner Owner
 	// staffedAt is when a kick or a timer last looked at the runners.
 	staffedAt atomic.Int64
+	beating   beating
 
 	mu sync.Mutex
 	// While any task may begin, runners is not empty.
@@ -53,8 +55,8 @@ type Loop struct {
 	oldestStep time.Duration
 	// jammedSince is when the first step began that was found stuck since a detached one last ended, or never.
 	jammedSince time.Duration
-	// parked is an idle goroutine, kept for its stack, or nil.
-	parked *runner
+	// parked are idle goroutines, kept for their stacks. The last to have run comes last.
+	parked []*runner
 	closed bool
 	// ended is broadcast when a closed task has run for the last time.
 	ended sync.Cond
@@ -80,19 +82,22 @@ func New() *Loop {
 	return l
 }
 
-// Close ends the parked goroutine at once. Tasks still run, so their owners may be closed in any order.
+// Close ends the parked goroutines at once. Tasks still run, so their owners may be closed in any order.
 func (l *Loop) Close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.closed = true
-	l.dismiss()
+	l.dismiss(never)
 }
 
-func (l *Loop) dismiss() {
-	if l.parked != nil {
-		close(l.parked.wake)
-		l.parked = nil
-	}
+// dismiss ends the parked goroutines whose last step began by a time.
+func (l *Loop) dismiss(by time.Duration) {
+	l.parked = slices.DeleteFunc(l.parked, func(r *runner) bool {
+		if r.began <= by {
+			close(r.wake)
+		}
+		return r.began <= by
+	})
 }
 
 func (l *Loop) now() time.Duration { return time.Since(l.born) }
@@ -152,12 +157,12 @@ func (l *Loop) detachStuck(now time.Duration) (found bool) {
 }
 
 func (l *Loop) addRunner() {
-	r := l.parked
-	if r == nil {
+	var r *runner
+	if last := len(l.parked) - 1; last < 0 {
 		r = &runner{wake: make(chan struct{}, 1)}
 		go l.work(r)
 	} else {
-		l.parked = nil
+		r, l.parked = l.parked[last], l.parked[:last]
 		r.wake <- struct{}{}
 	}
 	l.attach(r)
@@ -196,9 +201,9 @@ func (l *Loop) work(r *runner) {
 				l.mu.Lock()
 			}
 		}
-		kept := l.parked == nil && !l.closed
+		kept := len(l.parked) < maxParked && !l.closed
 		if kept {
-			l.parked = r
+			l.parked = append(l.parked, r)
 			l.fireBy(r.began + parkedFor)
 		}
 		l.mu.Unlock()

@@ -44,12 +44,9 @@ func (l *Loop) fire() {
 	if len(l.runners) > 0 {
 		l.watch(now)
 	}
-	switch {
-	case l.parked == nil:
-	case now < l.parked.began+parkedFor:
-		l.fireBy(l.parked.began + parkedFor)
-	default:
-		l.dismiss()
+	l.dismiss(now - parkedFor)
+	for _, r := range l.parked {
+		l.fireBy(r.began + parkedFor)
 	}
 }
 

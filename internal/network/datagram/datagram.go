@@ -109,3 +109,9 @@ func (b *Batch) Send(socket Socket) {
 
 // unmapped gives an IPv4 address one form, whichever kind of socket reported it.
 func unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }
+
+// Spaced is a [Socket] that reads all the packets that have gathered at once, and so gains by reading less often.
+type Spaced interface {
+	// BetweenReads has wait called whenever the socket has been emptied, unless packets are pouring in. It precedes Serve.
+	BetweenReads(wait func(readAt time.Time))
+}

@@ -38,3 +38,32 @@ func (m *moderator) pause(readAt time.Time, arrivals int, more bool) bool {
 	}
 	return true
 }
+
+const (
+	// Linux's usual buffer holds about mostGathered packets and half as many again. Once a wait has gathered so many, there is none for floodLasts.
+	mostGathered = 64
+	floodLasts   = 100 * time.Millisecond
+)
+
+// spacer is how a device's owner spaces out its reads.
+type spacer struct {
+	wait       func(readAt time.Time)
+	gathered   int
+	floodUntil time.Time
+}
+
+// BetweenReads implements [Spaced].
+func (s *batchSocket) BetweenReads(wait func(time.Time)) { s.spacer.wait = wait }
+
+// pause follows the handling of a read.
+func (s *spacer) pause(readAt time.Time, packets int, more bool) {
+	if s.gathered += packets; more || s.wait == nil {
+		return
+	}
+	if s.gathered >= mostGathered {
+		s.floodUntil = readAt.Add(floodLasts)
+	}
+	if s.gathered = 0; !readAt.Before(s.floodUntil) {
+		s.wait(readAt)
+	}
+}

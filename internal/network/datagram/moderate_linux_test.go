@@ -21,3 +21,19 @@ func TestOnlyABusyServerThatHasCaughtUpPauses(t *testing.T) {
 		t.Error("it paused after a quiet second")
 	}
 }
+
+func TestADeviceWaitsBetweenReadsUnlessItsBufferMightFill(t *testing.T) {
+	waits, now := 0, time.Now()
+	s := spacer{wait: func(time.Time) { waits++ }}
+	for i, read := range []struct {
+		after   time.Duration
+		packets int
+		more    bool
+		waits   int
+	}{{0, 5, false, 1}, {0, 16, true, 1}, {0, 3, false, 2}, {0, 60, true, 2}, {0, 10, false, 2}, {floodLasts / 2, 1, false, 2}, {floodLasts / 2, 1, false, 3}} {
+		now = now.Add(read.after)
+		if s.pause(now, read.packets, read.more); waits != read.waits {
+			t.Fatalf("it has waited %d times after read %d", waits, i)
+		}
+	}
+}

@@ -99,6 +99,7 @@ func (s *batchSocket) Serve(handle func([]Packet)) {
 			streak = 0
 			runtime.Gosched() // nothing else would interrupt a reader that always finds more
 		}
+		s.spacer.pause(now, len(packets), full)
 		return r.used == 1, nil // a packet that came alone seldom has another close behind
 	}
 	// The handling is inside Read, because each call of that forgets whether a packet has come since the last look.

@@ -22,6 +22,7 @@ type batchSocket struct {
 	server     bool
 	sendTrains atomic.Bool
 	narrow     narrowPaths
+	spacer     spacer
 }
 
 func sharePort(_, _ string, raw syscall.RawConn) error {

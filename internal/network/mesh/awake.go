@@ -45,6 +45,9 @@ func (m *Mesh) wake(listen string) error {
 	m.awake = a
 	m.mail.serveBy(a.writer)
 	m.wakeVisits(time.Now())
+	if s, ok := socket.(datagram.Spaced); ok {
+		s.BetweenReads(m.loop.AwaitBeat)
+	}
 	a.running.Go(func() { socket.Serve(m.receive) })
 	m.kick()
 	return nil

@@ -36,8 +36,12 @@ func (l groupLog) Backlogged() bool { return l.voter.Device.Disk.Backlogged() }
 func (l groupLog) Flush(mark uint64, within time.Duration, then *loop.Task) {
 	v := l.voter
 	v.syncer.Store(then)
+	trip := v.nearestVoter()
+	if trip > 0 {
+		v.Device.Network.Loop().Wrote(v.ID, trip)
+	}
 	if within == 0 && v.sequencer.Load() == nil {
-		within = v.shared.Syncs.space(v.ID, v.nearestVoter()/syncsPerTrip)
+		within = v.shared.Syncs.space(v.ID, trip/syncsPerTrip)
 	}
 	v.shared.Syncs.await(store.LogMark(mark), within, then)
 }
