@@ -62,6 +62,7 @@ func TuneForRelay() { tune(func(now, _ heap) int64 { return now.modestGarbage() 
 
 // TuneForNode is TuneForRelay, except that a busy host of many strands takes more memory, and a quiet node gives it back.
 func TuneForNode() {
+	askForHugePages()
 	if tune(heap.garbageForNode) {
 		returnMemoryWhenQuiet()
 	}
@@ -204,3 +205,5 @@ func returnSpareMemory() (returned bool) {
 	debug.FreeOSMemory()
 	return true
 }
+
+var askForHugePages = func() {}
