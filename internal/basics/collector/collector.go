@@ -62,7 +62,6 @@ func TuneForRelay() { tune(func(now, _ heap) int64 { return now.modestGarbage() 
 
 // TuneForNode is TuneForRelay, except that a busy host of many strands takes more memory, and a quiet node gives it back.
 func TuneForNode() {
-	askForHugePages()
 	if tune(heap.garbageForNode) {
 		returnMemoryWhenQuiet()
 	}
@@ -205,5 +204,3 @@ func returnSpareMemory() (returned bool) {
 	debug.FreeOSMemory()
 	return true
 }
-
-var askForHugePages = func() {}
