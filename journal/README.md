@@ -192,6 +192,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Garbage collection in `node` and `relay`](garbage-collector.md)
 - [A host's memory, by its work](host-memory.md)
 - [Where a Payday host's time, heap and tail go](payday-hosts.md)
+- [A busy host reads on a beat](beat.md)
 - [One budget of memory for a node](memory-budget.md)
 - [Tallyfield's size: what was measured, and what breaks](scale.md)
 - [The slowest payments at full size](full-size-tail.md)
