@@ -130,7 +130,7 @@ One case that was caught by luck now passes: a snapshot of a machine's memory, t
 No rule can end only the harmless wait. In one run the host was off since before the move. In another it went on after the move, committed with the absent voter over a direct path, and was put back to the same disk. The host, the voter that runs and the new relay hold the same bytes in both.
 A reader refuted that as a proof. The harmful run trusts an old disk, which the manual already excludes. And a missing mark could count only at a relay where the disk has filed before, which keeps that test. It would let a trusted disk pass that went back to before a move, if the new relay had lost its mark, and [has since been built](bugs/trusted-disk-waits-after-relay-move.md).
 
-**A second of five dies while a rebooted one changes its seat.** One voter is away, and the old seat has been removed, so two of four are left. `vouch` has no seat to return to. That lasts about two round trips for each such reboot, and the strand goes on when the absent voters return, or by `recover`. Swapping both seats in one step would end it, but needs joint consensus, in the councils' signatures too: with single steps, a clone on the old seat and two voters are a majority beside the new seat and the other two. That has not been built. `TestVouchingBringsBackAVoterThatIsBetweenTwoSeats` is expected to fail.
+**A second of five dies while a rebooted one changes its seat.** One voter is away, and the old seat has been removed, so two of four are left. `vouch` has no seat to return to. That lasts about two round trips for each such reboot, and the strand goes on when the absent voters return, or by `recover`. Swapping both seats in one step would end it, but needs joint consensus, in the councils' signatures too: with single steps, a clone on the old seat and two voters are a majority beside the new seat and the other two. That has not been built, but [most reboots now keep their seat](#a-roll-call-of-most). `TestVouchingBringsBackAVoterThatIsBetweenTwoSeats` is expected to fail.
 
 ### A reader's verdict on five voters
 
@@ -154,6 +154,46 @@ They wait too, though there every majority has a voter that never stopped. A rol
 - **The absent voter may not know of the last change.** B, X and D add Y. D has not applied that, and B's vote alone elects it in a late term. B goes back, and X and Y, which never heard of that term, confirm it. The three commit, and D returns with the log that wins. Only D's answer shows the term. So a candidate whose log adds a voter would need a majority of both sets.
 
 Both change how votes are counted, where each earlier change has [lost a commit](#found-in-a-second-review) before it was right. The wait is the lesser harm. `TestAMajorityOfFourOrSixGoesOnThoughSomeOfItHasRebooted` is expected to fail.
+
+### A roll call of most
+
+Among five, three *steady* voters, which run on proof, meet every majority. So their logs hold every commit, and the rebooted one can take its own seat back. It then never stands between two.
+What is in the way is the absent voter, which may hold an acknowledgement or a vote that the caller has forgotten.
+
+| Option | Why not |
+|---|---|
+| Whoever learns of a claim forgets all that the seat had said | The absent voter would have to obey, and may run an earlier release. Nobody can ask it |
+| The three refuse votes to a candidate that lacks their claims | A laggard keeps claims that others have dropped, and could refuse every candidate. It does nothing for acknowledgements |
+| Count a pending promotion, as the Raft thesis does, so that the new seat votes sooner | The promotion needs three signatures of four first, which is what the second death prevents |
+| Wait in doubt, as fewer than five do | `vouch` would always work, but the strand would have no slack for as long as the first is away |
+| **The three pass a fence: they raise their terms far ahead, and only then read their logs** | Chosen. To the absent voter that is plain Raft |
+
+The model was given five voters first. These are its states, in searches of one entry, with no change of voters:
+
+| Rule | Bounds | States | Outcome |
+|---|---|--:|---|
+| The fence | One rollback, one candidacy | 749,247 | Safe |
+| | With a clone | 6,028,734 | Safe |
+| | Three candidacies by two voters | 3,003,256 | Safe |
+| | A clone, and two candidacies by two voters | 3,710,968 | Safe |
+| | A delayed message | 3,851,849 | Safe |
+| | The same disk goes back twice | 8,008,629 | Safe |
+| No fence | | 1,110,377 | The absent leader completes a commit with a forgotten acknowledgement |
+| A fence of one term | | 1,476,747 | Two leaders in one term |
+| The caller counts as one of three | | 189,123 | A leader lacks a commit |
+
+Two more rules rest on argument alone. A fence that reaches only some voters leaves them far ahead, so a pre-vote from there is followed before it is granted, and the raised terms must lie within one fence of each other. Dropping the second lost nothing in 7.9 million states, and the search without the first ran out of memory. Changes of voters, two disks that go back in turn, and seven voters were not searched: any pending change makes the caller ask for a new seat, as before.
+
+**It costs an election** in each such strand, where a new seat paused writes for two commits. With one disk of five full or hung, the rebooted voter votes after 5.2 s on the virtual clock, nearly all of it the wait for that disk's answer.
+A disk that has gone back may repeat the number of a claim which only the absent voter saved. That voter then ignores the seat until its next claim, which costs slack and no commit.
+
+### Half of four can commit
+
+The same roll call was meant to end the wait of four and six, with two and three steady voters. The design above says that every majority has one of those. **That is false.** Among an even number, a candidate whose log removes a voter needs only a majority of those who stay.
+So A and B can commit a removal that C and D never got, and go on alone. If B then goes back and A is away, the three that run have no trace of it in their logs. `TestOneOfFourThatRebootsMayHoldACommitWithTheAbsentOneAlone` plays that on real nodes. The model lacks this rule of elections, and would have passed the change.
+
+The steady voters do hold the commit that asked for the removal, so they could refuse while their roster wants one. But that wish can be withdrawn while the removal is on its way. Their signature of the next council would be proof, if they saved it, which they don't.
+And the absent voter may still think that there are three, and be elected by the caller's forgotten vote. That is ruled out only if the caller's disk holds an entry from after the promotion. So three rules are needed, and a model that has rosters and that election. It was not built.
 
 ### The third voter dies just after a roll call
 
