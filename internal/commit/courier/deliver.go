@@ -3,6 +3,7 @@ package courier
 import (
 	"cmp"
 	"container/list"
+	"fmt"
 	"slices"
 	"time"
 
@@ -416,6 +417,9 @@ func (m *machine) giveUp(now time.Time, d *delivery, cause error) {
 		d.inWindow, d.orphan = false, &orphan{sentAt: d.sentAt, holdsPlace: true}
 		m.lingering = append(m.lingering, d.orphan)
 		m.expireOrphans(now)
+	}
+	if d.sends == 0 && d.list != nil && m.onlyBusy(now) {
+		cause = fmt.Errorf("%w: %w", m.errBusy(), cause) // it was refused, though only its caller has said when to stop
 	}
 	m.end(now, d, cause)
 }

@@ -233,7 +233,7 @@ func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
 			way.conn = 0 // a callee must be told who is calling
 		case channel == session.Bulk || channel == session.Echo:
 			class = hop.Bulk
-		case c.Quorum:
+		case c.Quorum && (channel != session.Steady || !p.entriesYield(now)):
 			class = hop.Quorum
 		case channel == session.Steady && p.is().served:
 			class = hop.Feed

@@ -14,15 +14,34 @@ type fellowship struct {
 	// jammed is the relay of the latest that came through a jam, and clearAt when one last came another way.
 	jammed  *relayconn.Conn
 	clearAt time.Time
+	// levelAt is when one was last heard that is not catching up.
+	levelAt time.Time
 }
 
-// heardBy notes a fellow's packet. The relay is nil for a direct path or a forwarder.
-func (f *fellowship) heardBy(now time.Time, at *relayconn.Conn) {
-	if at != nil && at.Jam(now) > 0 {
+// noteFellow precedes the publishing of a packet's facts.
+func (c *circuit) noteFellow(now time.Time) {
+	p, f := c.peer, &c.peer.mesh.fellowship
+	if p.facts.gaveUp() {
+		p.returnedAt = now
+	} else if c.Quorum && !p.isCatchingUp(now) {
+		f.levelAt = now
+	}
+	if !c.Quorum {
+		return
+	}
+	if at := c.route.relay; at != nil && at.Jam(now) > 0 {
 		f.jammed = at
 	} else {
 		f.clearAt = now
 	}
+}
+
+// isCatchingUp reports whether a fellow has just come back, and so is being sent all the entries that it has missed.
+func (p *peer) isCatchingUp(now time.Time) bool { return now.Sub(p.returnedAt) < timing.GiveUp }
+
+// entriesYield reports whether a fellow's entries should wait at a relay behind payments, which are committing without it.
+func (p *peer) entriesYield(now time.Time) bool {
+	return p.isCatchingUp(now) && now.Sub(p.mesh.fellowship.levelAt) < timing.LineWait
 }
 
 // jam is how long every entry now waits at a relay. Only the host's own relays count, and only while no fellow is clear of

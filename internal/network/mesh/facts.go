@@ -94,10 +94,9 @@ func (m *Mesh) Delay(device ids.Device) time.Duration {
 func (m *Mesh) Heard(device ids.Device) time.Time { return m.factsOf(device).heard.get(m.began) }
 
 // GaveUp implements [link.Network].
-func (m *Mesh) GaveUp(device ids.Device) bool {
-	f := m.factsOf(device)
-	return f.dropped.Load() > f.heard.Load()
-}
+func (m *Mesh) GaveUp(device ids.Device) bool { return m.factsOf(device).gaveUp() }
+
+func (f *facts) gaveUp() bool { return f.dropped.Load() > f.heard.Load() }
 
 // BusyUntil implements [link.Network].
 func (m *Mesh) BusyUntil(device ids.Device) time.Time {

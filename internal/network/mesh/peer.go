@@ -65,7 +65,9 @@ type peer struct {
 	otherVersionAt time.Time
 
 	heardAt, usedAt time.Time
-	renewAfter      time.Time
+	// returnedAt is when it was last heard after its messages had been given up.
+	returnedAt time.Time
+	renewAfter time.Time
 	// bulkBytes counts those of the Bulk channel's packets that have come.
 	bulkBytes int64
 	// punches counts those that have failed in a row.

@@ -212,9 +212,8 @@ func (c *circuit) heard(now time.Time, a *session.Arrival) {
 	if p.retries, p.otherVersion = 0, 0; a.Acknowledged || c.Silence(now) == 0 {
 		p.restraint.since = time.Time{}
 	}
-	if p.publish(now, c); c.Quorum {
-		m.fellowship.heardBy(now, c.route.relay)
-	}
+	c.noteFellow(now)
+	p.publish(now, c)
 	c.punch.messages += len(a.Messages)
 	m.counts.refused += int64(a.TooLarge)
 	for _, message := range a.Messages {
