@@ -89,7 +89,7 @@ func (m *move) run(ctx context.Context) error {
 			return nil // this is the host that has left
 		}
 		passing := errors.Is(err, failure.Overloaded) || isOvertaken(err)
-		if setbacks++; !passing || setbacks > maxSetbacks || !task.Sleep(ctx, task.Backoff(setbacks, timing.FirstRetry, time.Second)) {
+		if setbacks++; !passing || setbacks > maxSetbacks || !task.Retry(ctx, setbacks, timing.FirstRetry, time.Second) {
 			return err
 		}
 	}

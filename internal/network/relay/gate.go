@@ -280,7 +280,11 @@ func (t *turn) tellToWait(v *visit, wait time.Duration) {
 	if !v.from.salted.Load() {
 		f.Type, f.Conn, f.Body = hop.TypeCalled, v.to.id, nil
 	}
-	t.offer(v.to, v.from, &f)
+	if wait == 0 { // behind the queue that it warns of, it would come after the repeats
+		t.sendAtOnce(v.from, f)
+	} else {
+		t.offer(v.to, v.from, &f)
+	}
 }
 
 // sendAtOnce charges the cap for a frame that stands in no queue.

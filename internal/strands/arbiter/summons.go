@@ -28,7 +28,7 @@ func (a *Arbiter) summon() {
 			for _, d := range a.State().Roster.Active(func(d roster.Device) bool { return d.ID != a.Self }) {
 				a.Send(d.ID, &wire.Envelope{Body: &wire.Envelope_Summons{Summons: new(wire.Summons)}})
 			}
-			if !task.Sleep(ctx, task.Backoff(round/4, time.Second, 5*time.Minute)) {
+			if !task.Retry(ctx, round/4, time.Second, 5*time.Minute) {
 				return
 			}
 		}

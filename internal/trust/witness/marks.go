@@ -415,7 +415,7 @@ func (m *marks) renew() {
 			task.Sleep(m.ctx, markEvery-time.Since(began))
 			return
 		}
-		if !task.Sleep(m.ctx, task.Backoff(failures, timing.FirstRetry, timing.OutageRetry)) {
+		if !task.Retry(m.ctx, failures, timing.FirstRetry, timing.OutageRetry) {
 			return
 		}
 	}
