@@ -22,7 +22,7 @@ But that time ran from the first loss to the last. In both traces one stray loss
 The span now leaves out an eighth of the losses at each end. None of 320 runs failed, which chance alone would give about one time in seven. The better evidence is `TestAStrayLossDoesNotMakeABurstLasting`, whose three cases all moved the lead before.
 Steady losses must now last about 2 s. A leader that loses 4% was still left exactly once, and in time, in 96 runs of 96.
 
-**A second cause is open.** In 1 run of another 404, a follower's pings to the leader went through the lossy relay, and took 104 ms against 60. That moved the lead with no comparison of losses, so the test can still fail.
+**A second cause is open.** In 1 run of another 404, a follower's pings to the leader went through the lossy relay, and took 104 ms against 60. That moved the lead with no comparison of losses, so the test could still fail. [The lead now waits for routes](full-links.md#smaller-faults).
 
 A later search, just after a54737ec, saw no failure in 573 runs. Nor did the lead move in 200 shorter ones, or in 521 more that were picked for having the leader's circuits, and not the followers' own, at the lossy relay. The near misses show the cause.
 

@@ -35,7 +35,7 @@ At first a jammed relay was shunned for 5 s. But as a peak begins, voters move a
 
 We thought of finding the queue by the session's own round trip, which needs no new frame. But a slow peer lengthens that too, and the relay's word changes nothing where there is no cap.
 
-**What is open.** The last row. Backing off cut the resends to about a tenth of the link, but hosts still admit, through other relays, more than their own can carry. That takes voters who can use fewer relays than their visitors can.
+**What was open,** and [has since been mended](../full-links.md#voters-with-one-thin-relay). The last row. Backing off cut the resends to about a tenth of the link, but hosts still admit, through other relays, more than their own can carry. That takes voters who can use fewer relays than their visitors can.
 Counting a jam in a host's pace would end it, but then anyone who supplies one strand's relay and fellow could [press a whole host](../admission.md#what-a-second-reader-broke).
 
 **Tests.** `TestVotersLeaveARelayAtWhichTheirFramesQueue`, and the test above.
