@@ -57,3 +57,18 @@ Three costs of a commit were looked at and left:
 - Compiled statements are kept for as many schemas as an eighth of the memory allows. A connection is counted at about 1.7 times what it takes, so a truer count would keep more of them, for more memory.
 - Each run of a device still adds a session's row for good. Any verdict may be asked for years later, and a device that numbered on from its last run would need a sync before its first payment. It costs at most 0.06 ms.
 - Checkpoints take no turn in the loop's budget. One can't be held across their syncs, and one that is given straight back would count nothing.
+
+## A second census
+
+`payday --scale 0.004 --load 2`, with an allocation sampled every 2 kB, gave these for each of a host's 201 open strands. One of those was a market of 2,000.
+
+| kB | |
+|--:|---|
+| 63 | Changed pages, and those kept for reading. So few strands are never compacted |
+| 13 | The roster |
+| 11 | Peers, most of them visitors of the last seconds |
+| 3 to 4 each | The mesh's directory; rendezvous records; the courier, with its fellows' answers |
+| 1 to 2 each | The log's entries; decoded messages; the council; the Raft group; eleven locks; probes that have lapsed; the list of devices; the sequencer; tasks; the membership |
+
+Payday's target needs 15 kB less for each, which is about all of the last row. **So trimming can't reach it, and nothing was changed.** A voter that only serves others has no use for a courier, an outbox or the parts that run transactions.
+By an estimate from a second count, on the virtual clock, making those on first use would save up to 9 kB. That was not built.

@@ -36,3 +36,8 @@ The monitor samples the line when it steps, up to ten times a second, so the loo
 ## Pulses
 
 A surge excuses a slow leader for 30 s, which ran from its start through any pauses. A later pulse could so find the excuse used up. Only the time that is excused now counts.
+
+## A host that crawls
+
+The last of three hosts ran for 25 ms in each half second, for 25 s, in `tallyfield --scale 0.01 --relays 3 --load 2 --phases server-crawl`. **That is scaled down.** With seeds 1 to 3, at 886477a6, all payments were answered.
+The p99 was 530, 477 and 478 ms against a target of 1 s, the network had recovered within 0.5 s, and every audit was clean. The older rules move those leads: in one run of twice the size, with six hosts, the build before this rule had 560 ms.
