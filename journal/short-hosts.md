@@ -41,3 +41,15 @@ A surge excuses a slow leader for 30 s, which ran from its start through any pau
 
 The last of three hosts ran for 25 ms in each half second, for 25 s, in `tallyfield --scale 0.01 --relays 3 --load 2 --phases server-crawl`. **That is scaled down.** With seeds 1 to 3, at 886477a6, all payments were answered.
 The p99 was 530, 477 and 478 ms against a target of 1 s, the network had recovered within 0.5 s, and every audit was clean. The older rules move those leads: in one run of twice the size, with six hosts, the build before this rule had 560 ms.
+
+## On real processes
+
+A throwaway patch made each step of one host's loop spin for 0.7 ms, among three hosts of one core, in the same small network. **The machine was full of other work,** and each row is one run.
+
+| | That host's share of time in a line; its fellows' | Leads moved in a minute | p50 in the first 25 s; in the next | p99 |
+|---|---|--:|---|---|
+| Without the rule | About 0.4; under 0.3 | None | 465; 208 ms | 945; 537 |
+| With it | Up to 0.98, and then about 0.5; under 0.1 | 76, most in the first 20 s | 267; 235 | 886; 536 |
+
+So the figure tells a short host from its fellows, and the moves slow down. **But these runs show no gain.** All payments were answered in both, and a host that is slow in every step pays nearly as much to follow as to lead.
+Such a host goes on giving up a strand every second or two for as long as it has a line a third of the time.
