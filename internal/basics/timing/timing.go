@@ -15,6 +15,8 @@ const (
 	AnswerAckDelay = 60 * time.Millisecond
 	// UnhurriedAckDelay replaces it for messages that nobody is waiting for.
 	UnhurriedAckDelay = 5 * time.Second
+	// RideWait is how long such a message may itself wait for another, if its sender allows that.
+	RideWait = 100 * time.Millisecond
 	// Granularity is the shortest wait that is worth a timer.
 	Granularity = time.Millisecond
 	// FirstResend is how long a packet may go unanswered before any round trip has been measured.

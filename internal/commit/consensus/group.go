@@ -82,6 +82,7 @@ type Message struct {
 	Lane      link.Lane
 	Deadline  time.Time
 	Unhurried bool
+	MayWait   bool
 	// After, for a message with entries, is the leader's term and the index that they follow.
 	After Position
 }
@@ -184,7 +185,7 @@ func (p Position) Before(q Position) bool {
 func Open(o Options) (*Group, error) {
 	g := &Group{Options: o}
 	g.syncer, g.applier, g.looker = o.NewTask(g.keepPromises), o.NewTask(g.applyCommitted), o.NewTask(func() { g.do(g.look) })
-	g.teller = o.NewTask(func() { g.do(g.tell) })
+	g.teller = o.NewTask(func() { g.do(g.tellLate) })
 	g.emitted.L = &g.mu
 	if g.loadState(); g.commit > g.last || g.Applied < o.Log.State().GetBaseIndex() {
 		return nil, fmt.Errorf("the log doesn't go on from entry %d, which has been applied", g.Applied)

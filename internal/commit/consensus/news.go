@@ -23,6 +23,8 @@ type news struct {
 	promptUntil time.Time
 	// repairing says that Raft is answering a member that may lack entries, for which an empty append is a question.
 	repairing bool
+	// late says that the news is being sent only since its time is up, so that it may wait to share a packet.
+	late bool
 	// withheld counts the members that have some held back. It is 0 outside a tenure, and the teller is due unless it is.
 	withheld int
 }
@@ -70,6 +72,12 @@ func (g *Group) tell() {
 	for p := range g.seated {
 		g.tellOne(p)
 	}
+}
+
+func (g *Group) tellLate() {
+	g.late = true
+	g.tell()
+	g.late = false
 }
 
 func (g *Group) tellOne(p *participant) {

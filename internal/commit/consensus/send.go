@@ -23,7 +23,7 @@ func (g *Group) transmit(m rpc, entries []*raftpb.Entry) {
 		}
 		// The news of a commit has no answer on which the network's acknowledgement could ride.
 		out.Lane, out.Unhurried = link.Steady, len(entries) == 0 && g.commit == g.last && g.leading
-		if len(entries) > 0 {
+		if out.MayWait = g.late; len(entries) > 0 {
 			out.After = Position{m.term, m.at.Index}
 		}
 	case raftpb.MsgHeartbeat:

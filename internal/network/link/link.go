@@ -50,6 +50,8 @@ type Message struct {
 	// Unhurried says that nobody is waiting for the message. It leaves at once, but its acknowledgement may wait
 	// some seconds to share a packet, and so may its resending.
 	Unhurried bool
+	// MayWait lets a Steady message stay for up to [timing.RideWait], until another leaves for the same peer.
+	MayWait bool
 	// Reply says that the message answers one that has just come, and that the sender expects nothing back. If it is lost
 	// the peer's own resend shows that, so its acknowledgement may wait some seconds to share a packet.
 	Reply bool

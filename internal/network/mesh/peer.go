@@ -53,6 +53,8 @@ type peer struct {
 	restraint restraint
 	// wanted says that this device has had a message of its own for the peer since it last gave up.
 	wanted bool
+	// rideBy, unless zero, is until when the queue's messages may all wait for one that can't.
+	rideBy time.Time
 
 	// flags is what the peer last said of itself, and stamp the highest in its handshakes.
 	flags session.Flags
@@ -109,6 +111,11 @@ func (p *peer) enqueue(now time.Time, m link.Message) bool {
 	if p.current != nil {
 		p.current.punch.messages++
 	}
+	if !m.MayWait {
+		p.rideBy = time.Time{}
+	} else if p.queue.Len(now) == 0 {
+		p.rideBy = now.Add(timing.RideWait)
+	}
 	p.mesh.schedule.now(p)
 	defer p.recount()
 	return p.queue.Push(now, m, limit)
@@ -135,8 +142,11 @@ func (p *peer) serve(now time.Time) {
 		return
 	}
 	draining := p.isDraining(now)
-	p.queue.HoldOrdered(draining)
 	var at time.Time
+	if now.Before(p.rideBy) {
+		at = p.rideBy
+	}
+	p.queue.HoldOrdered(draining || !at.IsZero())
 	var circuits [maxCircuits]*circuit // serving one may close it
 	for _, c := range circuits[:copy(circuits[:], p.circuits)] {
 		at = timing.Earlier(at, c.serve(now))

@@ -42,10 +42,10 @@ type frame struct {
 	backlogged bool
 	// disk is the one under which all the parts were posted.
 	disk uint64
-	// hurried says that somebody waits for one of the parts.
-	hurried bool
-	count   int
-	parts   []byte
+	// hurried says that somebody waits for one of the parts, and due that one of them can't wait for another frame.
+	hurried, due bool
+	count        int
+	parts        []byte
 }
 
 // NewFrames returns a node's Frames.
@@ -75,7 +75,7 @@ func (f *Frames) add(by poster, out consensus.Message) bool {
 		return false
 	}
 	open.parts = wire.AppendPart(open.parts, by.strand, by.history, by.incarnation, out.Peer)
-	open.disk, open.count, open.hurried = by.disk, open.count+1, open.hurried || !out.Unhurried
+	open.disk, open.count, open.hurried, open.due = by.disk, open.count+1, open.hurried || !out.Unhurried, open.due || !out.MayWait
 	return true
 }
 
@@ -126,8 +126,9 @@ func (f *Frames) send(open *frame) {
 	}
 	if stamp := f.witness.Stamp(); stamp.GetDisk() == open.disk {
 		f.network.Send(open.to, link.Message{
-			Lane: open.lane, Data: wire.MarshalFrame(stamp, open.parts), Stems: wire.FrameStems, Flow: link.AheadFlow, Unhurried: !open.hurried,
+			Lane: open.lane, Data: wire.MarshalFrame(stamp, open.parts), Stems: wire.FrameStems, Flow: link.AheadFlow,
+			Unhurried: !open.hurried, MayWait: !open.due,
 		})
 	}
-	open.parts, open.count, open.hurried = open.parts[:0], 0, false
+	open.parts, open.count, open.hurried, open.due = open.parts[:0], 0, false, false
 }
