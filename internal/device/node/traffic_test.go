@@ -83,6 +83,47 @@ func TestWhatRelaysSendForAWokenPhonesPayment(t *testing.T) {
 	})
 }
 
+// One of Payday's hosts leads about 25 commits a second that a given fellow follows, each in another strand.
+func TestWhatRelaysSendVotersForACommitInAQuietStrand(t *testing.T) {
+	const rounds, gap = 10, 40 * time.Millisecond
+	runWorld(t, 1, func(w *world) {
+		a := &account{roles: map[netip.Addr]string{w.relays[0].host: "relays"}}
+		for _, role := range []string{"voters", "voters", "voters", "phones"} {
+			a.roles[w.hosts[w.newNode(w.relays...)]] = role
+		}
+		strands := make([]*strand.Strand, 25)
+		for i := range strands {
+			s, err := w.devices[0].node.Strand(w.foundOnAll(fmt.Sprint("s", i), false).Membership().GetName())
+			w.must(err)
+			strands[i] = s
+		}
+		w.devices[3].node.Suspend()
+		w.packets.SetFilter(a.notePacket)
+		time.Sleep(time.Minute)
+		var paying sync.WaitGroup
+		program, random := w.devices[0].program(increment), rand.New(rand.NewPCG(1, 2))
+		for i := range (1 + rounds) * len(strands) {
+			if i == len(strands) {
+				a.reset()
+				a.setOpen(true)
+			}
+			paying.Go(func() {
+				if _, err := strands[i%len(strands)].Submit(w.Context(), strand.Request{Program: program}); err != nil {
+					w.Error(err)
+				}
+			})
+			time.Sleep(time.Duration(random.ExpFloat64() * float64(gap)))
+		}
+		paying.Wait()
+		a.setOpen(false)
+		sent, commits := a.packets["relays to voters"], float64(rounds*len(strands))
+		packets, bytes := float64(sent.count)/commits, float64(sent.bytes)/commits
+		if w.Logf("a commit took %.2f packets and %.0f bytes", packets, bytes); packets > 4.55 || bytes > 995 {
+			w.Error("that is too much")
+		}
+	})
+}
+
 // habit is how a strand's members behave. Payers take turns, and idlers only keep a replica.
 type habit struct {
 	payers, idlers, payments int
