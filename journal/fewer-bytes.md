@@ -23,3 +23,58 @@ The least is an estimate for the same packets. It allows 60 bytes for a hop, one
 A warm payment is the last five rows. Bare acknowledgements between voters (0.13 packets), the relays' own answers (0.4) and calls to phones that had gone (0.2) added 0.1 kB. The rest of a slice's 5.5 is replicas' feeds and copies.
 
 **No packet is spare, and no field is large.** A third is hops, a fifth seals, and voters spend nearly half of their messages on naming things.
+
+## Each change by itself
+
+These are counts on the virtual clock, which tests pin. The commits are one host's, 25 a second, each in another strand, as between two of Payday's fifteen hosts.
+
+| Change | Counted | Before | After |
+|---|---|--:|--:|
+| [Stems](../docs/formats/sessions.md#stems) | Bytes that relays send voters for a commit | 1,322 | 1,009 |
+| News waits up to 100 ms for another strand's packet | The same | 1,009 | 955 |
+| | Their packets | 4.8 | 4.3 |
+| Shorter letters | What a first letter, a first reply, a later letter and a later reply add, with a strand's name | 99, 103, 57, 65 | 87, 68, 30, 30 |
+| | So for the ten packets of a cold payment, by arithmetic | 896 | 623 |
+| The relay makes a reply's echo | Packets that hosts send phones for that payment, and timers | 6; 2 | 4; 0 |
+| A busy feed's acknowledgement may wait 60 ms | Acknowledgements of 1,000 messages in 10 s | 334 | Under 180 |
+| One packet for each timeout, once a voter has been silent for 0.5 s | kB resent to a dead one in 10 s, at 100 entries a second | 401 | 89 |
+
+## Naming things once
+
+| Option | Bytes saved a commit | Why not, or why |
+|---|--:|---|
+| A second layout of frames, with no tags and no repeated numbers | 180, by arithmetic | Two formats for ever, and the random ids, which are most of it, stay |
+| The receiver's seat in place of the strand's id | 100 more | A map of every closed strand's seat, and a host that has lost a strand could no longer say which |
+| Handles that the voters agree on | About 450 | They must be forgotten at each restart, of which the voters hear late. Commits would be lost until a heartbeat |
+| Compressing against earlier messages | About 365 | A member of one strand, with a relay, could learn another's data from the sizes |
+| **Stems, in the session** | 313, measured | The session knows what has arrived, and both tables end with it. Older peers get the same frames as before |
+
+A number is used only once a packet that spells its stem out has been acknowledged, and never changes its meaning. So there is no eviction, and no order to keep.
+Two acknowledgements prove nothing, and a test fails without each exception: that of a chunk which had been abandoned, and that of one piece of a message.
+A machine that is resumed from a snapshot may give one number to two stems, and an acknowledgement for the wrong strand could lose a commit. So each message has a hash, which costs 18 of the bytes, and a wrong one resets the session.
+
+**The price** is about 130 bytes of memory for each stem, over both ends. A strand has eight between three voters, so a Payday host has about 4 MB, by arithmetic. A strand's first commit in each hour's session is about 25 bytes larger for each follower.
+
+## What it costs
+
+- An unread follower may hear of a commit after 0.4 s, where it was 0.3. A reader that arrives there in that last 100 ms may wait for the rest of it.
+- An echo no longer covers a loss between the host and the relay, and an older relay makes none. The relay takes over the timer.
+- The first loss at the end of a busy feed is found 35 ms later.
+- A letter's salt has 32 random bits and its packet's number, as a session's packet has, where it had 64. A session that comes of a visit can be reset with a token of 64 bits, for the minutes that it lasts.
+
+## What was not built
+
+| Idea | It would save | Why not |
+|---|---|---|
+| Probing two voters, or having the relay hold the third letter back | 410 bytes, and 2 packets | A stale hint costs a round trip, and nearly every payer's hint is old. That is [the tail](letters.md#the-options) |
+| No echoes | 380 bytes, and 2 packets | [The p99 on `lte`](letters.md#what-it-gains) was 376 ms for want of just one. A full link already drops them |
+| Sending the second follower its entry late | 300 bytes, and a shared sync | Each stall of the first would then be a payment's |
+| Followers that commit with no news, since they and the leader make a majority | 130 bytes | A follower could get ahead of a read index, which counts as divergence |
+| A connection's id in 4 bytes; the payment's SQL against a dictionary | 55; 90 bytes | Each is a new format for 1 or 2% |
+| Answering a probe without encoding an outline | 2% of a host's time | No roster has a version that outlasts a restart, and a cache for each member would seldom be hit |
+| A writer on several cores | Nothing yet | It takes under half of one, and Tallyfield's hosts run out of both. Three fifths of it is `sendmmsg`, which already takes a turn's packets at once |
+
+## A fault that the reading found
+
+A phone that had only visited a host counted that as heard, but had no stamp from it. So any old call of the host's that a relay replayed was fresh, and the phone's payment went into a dead session.
+Such a call is now fresh only for a minute (`TestAHostsOldCallIsNotFreshToAPhoneThatHasOnlyVisitedIt`).
