@@ -97,9 +97,14 @@ func (h *head) runOverhaul(j *job, env programs.Env) (*wire.Verdict, error) {
 		if err := o.Switch(); err != nil && o.Broken() {
 			return h.beginRun(j, env)
 		} else if err != nil {
-			o.outcome = engine.Outcome{Err: err}
+			return nil, err
 		}
-		h.open.paced = true
+		j.committed, h.open.paced = true, true
+		h.endOverhaul()
+		if err := o.Redate(h.position + 1); err != nil {
+			return nil, err
+		}
+		return h.concludeProgram(j, o.outcome)
 	case o.Needs() > 0 && !h.disksHold(h.inUse()+uint32(o.stepPages())): // other strands have taken it since
 		j.tried.want = o.result.want
 		return h.refuseForRoom(j)

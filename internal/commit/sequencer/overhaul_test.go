@@ -24,23 +24,27 @@ import (
 )
 
 // chat has rows of every size up to three pages, free pages among them, and a schema of several pages.
-var chat = `CREATE TABLE account(id INTEGER PRIMARY KEY); INSERT INTO account VALUES (1);
-	CREATE TABLE pay(id INTEGER PRIMARY KEY, payer REFERENCES account, note);
-	CREATE TABLE chat(id INTEGER PRIMARY KEY, author, body, old);
+var chat = `CREATE TABLE account(id INTEGER PRIMARY KEY, name UNIQUE, balance DEFAULT 0); INSERT INTO account(id) VALUES (0), (1), (2), (3), (4), (5), (6);
+	CREATE TABLE pay(id INTEGER PRIMARY KEY AUTOINCREMENT, payer REFERENCES account, note);
+	CREATE TABLE chat(id INTEGER PRIMARY KEY AUTOINCREMENT, author, body, old);
 	CREATE INDEX by_author ON chat(author, id); CREATE INDEX by_body ON chat(substr(body, 1, 1500));
 	INSERT INTO chat SELECT value, value % 7, value || printf('%.*c', value * 7919 % 9000, char(97 + value % 26)), printf('%.*c', value % 200, '.') || 'hushed' FROM generate_series(1, 170);
 	DELETE FROM chat WHERE id % 11 = 0; CREATE TABLE wide(a DEFAULT '` + strings.Repeat("x", 9000) + `')`
 
-const rebuild = `CREATE TABLE new(id INTEGER PRIMARY KEY, author NOT NULL, body); INSERT INTO new SELECT id, author, body FROM chat;
+const rebuild = `CREATE TABLE new(id INTEGER PRIMARY KEY AUTOINCREMENT, author NOT NULL, body); INSERT INTO new SELECT id, author, body FROM chat;
 	DROP TABLE chat; ALTER TABLE new RENAME TO chat; CREATE INDEX by_body ON chat(substr(body, 1, 1200)); PRAGMA user_version = 3`
 
+// referring also has the accounts' keys checked.
+var referring = "PRAGMA foreign_keys = OFF;" + strings.Replace(rebuild, "NOT NULL", "NOT NULL REFERENCES account", 1)
+
 var overhauls = map[string]string{
-	"rebuild":  "PRAGMA foreign_keys = OFF;" + rebuild,
+	"rebuild":  referring,
 	"drop":     "CREATE TABLE copy AS SELECT * FROM chat; DROP TABLE chat; DROP TABLE copy; DROP TABLE wide",
 	"column":   "ALTER TABLE chat DROP COLUMN old; UPDATE chat SET body = upper(body) WHERE id % 3",
 	"in place": "CREATE VIEW v AS SELECT 1; UPDATE chat SET old = replace(old, 'hushed', 'public'); UPDATE chat SET body = body || body WHERE id < 130; REINDEX",
 	"reuse": `CREATE TABLE k(body, id, PRIMARY KEY(body, id)) WITHOUT ROWID; INSERT INTO k SELECT body, id FROM chat; DROP TABLE chat;
 		CREATE TABLE a(x); CREATE TABLE b AS SELECT * FROM k; SAVEPOINT s; DELETE FROM k; INSERT INTO a SELECT body || 'hushed' FROM b; ROLLBACK TO s; ANALYZE`,
+	"rename": "ALTER TABLE pay RENAME TO paid; ALTER TABLE paid RENAME TO pay; ALTER TABLE chat RENAME TO talk; ALTER TABLE talk DROP COLUMN old",
 	"search": `CREATE VIRTUAL TABLE found USING fts5(body); INSERT INTO found SELECT body FROM chat; DROP TABLE chat`,
 }
 
@@ -159,7 +163,7 @@ func (w *site) plainly(raw []byte, script string) (digest string, payments int64
 	defer os.Remove(path)
 	defer db.Close()
 	w.check(fts5.Register(db))
-	w.check(db.Exec("PRAGMA synchronous = OFF; BEGIN;" + script + "; COMMIT"))
+	w.check(db.Exec("PRAGMA synchronous = OFF; PRAGMA foreign_keys = OFF; BEGIN;" + script + "; COMMIT"))
 	query := func(sql string) (rows []string) {
 		s, _, err := db.Prepare(sql)
 		for w.check(err); s.Step(); {
@@ -175,9 +179,12 @@ func (w *site) plainly(raw []byte, script string) (digest string, payments int64
 	if found := query("PRAGMA integrity_check"); found[0] != "ok" {
 		w.t.Fatal(found)
 	}
-	const own = ` FROM sqlite_schema WHERE tbl_name NOT GLOB 'strand_*' AND tbl_name NOT GLOB 'sqlite_*' AND tbl_name NOT GLOB 'found_*' AND tbl_name != 'pay'`
+	const own = ` FROM sqlite_schema WHERE tbl_name NOT GLOB 'strand_*' AND tbl_name NOT GLOB 'sqlite_*' AND tbl_name NOT GLOB 'found_*' AND tbl_name NOT IN ('pay', 'account')`
 	sum := sha256.New()
-	fmt.Fprint(sum, query("SELECT name, sql"+own+" ORDER BY name"), query("PRAGMA user_version"))
+	fmt.Fprint(sum, query("SELECT name, sql"+own+" ORDER BY name"), query("PRAGMA user_version"), query("SELECT * FROM sqlite_sequence WHERE name != 'pay' ORDER BY 1"))
+	if ahead := query("SELECT max(id) - ifnull((SELECT seq FROM sqlite_sequence WHERE name = 'pay'), 0) FROM pay"); ahead[0] != "0" && ahead[0] != "" {
+		w.t.Fatal("the payments' counter is off by", ahead)
+	}
 	for _, table := range query("SELECT name" + own + " AND type = 'table' ORDER BY name") {
 		fmt.Fprint(sum, query("SELECT * FROM "+table+" ORDER BY 1"))
 	}
@@ -186,7 +193,7 @@ func (w *site) plainly(raw []byte, script string) (digest string, payments int64
 	return fmt.Sprintf("%x", sum.Sum(nil)[:6]), payments
 }
 
-const payment = "INSERT INTO pay(payer, note) VALUES (1, randomblob(3000))"
+const payment = "INSERT INTO pay(payer, note) VALUES (1, randomblob(3000)); UPDATE account SET balance = balance + 1"
 
 // Every entry leaves a sound database with the old rows or the new, whenever the leader crashes, while payments take and free pages.
 func TestAnOverhaulIsAtomicAtEveryEntry(t *testing.T) {
@@ -213,7 +220,7 @@ func TestAnOverhaulIsAtomicAtEveryEntry(t *testing.T) {
 						w.step()
 					} else if f := w.await(w.submit(payment)).GetFailure(); f == nil {
 						paid++
-					} else if name != "in place" && name != "reuse" { // which look at every table
+					} else if name != "in place" && name != "reuse" && name != "rename" { // which use the payments' table
 						t.Fatal("a payment got", f)
 					}
 				}
@@ -244,13 +251,16 @@ func (w *site) untilCopying() {
 
 func TestAWriteThatAnOverhaulWouldLoseIsToldWhyAndNotRun(t *testing.T) {
 	w := newSite(t, nil)
-	migration := w.submit(rebuild)
+	migration := w.submit(referring)
 	w.untilCopying()
-	for _, script := range []string{"INSERT INTO chat(author) VALUES (1)", "UPDATE chat SET author = 9 WHERE id = 1", "CREATE TABLE other(a)", "PRAGMA user_version = 9"} {
+	for _, script := range []string{
+		"INSERT INTO chat(author) VALUES (1)", "UPDATE chat SET author = 9 WHERE id = 1", "CREATE TABLE other(a)", "PRAGMA user_version = 9",
+		"DELETE FROM account WHERE id = 3", "UPDATE account SET id = 9 WHERE id = 3", "UPDATE account SET name = 'x' WHERE id = 3", "REPLACE INTO account(id) VALUES (3)",
+	} {
 		w.sequence++
 		w.send(w.sequence, script, w.s.ClockMs()+4*sweepEvery.Milliseconds())
 		v := <-w.verdicts // no entry commits meanwhile
-		if f := v.GetFailure(); !v.GetRefused() || !f.Is(failure.Overloaded) || !strings.Contains(f.GetMessage(), "MB, and uses chat") {
+		if f := v.GetFailure(); !v.GetRefused() || !f.Is(failure.Overloaded) || !strings.Contains(f.GetMessage(), "MB, and uses account, chat") {
 			t.Errorf("%s got %v", script, v)
 		}
 	}
@@ -261,8 +271,23 @@ func TestAWriteThatAnOverhaulWouldLoseIsToldWhyAndNotRun(t *testing.T) {
 }
 
 func TestAnOverhaulRunsAgainIfATableHasChangedBeforeItLooks(t *testing.T) {
-	const late = "INSERT INTO account SELECT value FROM generate_series(2, 5)"
-	script := rebuild + "; CREATE TABLE counted AS SELECT count(*) FROM account"
+	for _, c := range []struct {
+		late, script string
+		fails        bool
+	}{
+		{"INSERT INTO account(id) VALUES (9)", rebuild + "; CREATE TABLE counted AS SELECT count(*) FROM account", false},
+		{payment, "CREATE TABLE copy AS SELECT *, body FROM chat; CREATE TABLE counted AS SELECT * FROM sqlite_sequence", false},
+		{payment, rebuild + "; ALTER TABLE pay RENAME TO paid; CREATE TABLE pay(id INTEGER PRIMARY KEY AUTOINCREMENT)", false},
+		{"DELETE FROM account WHERE id = 3", referring, true},
+	} {
+		t.Run(c.script[len(c.script)-20:], func(t *testing.T) {
+			overtake(t, strings.Replace(c.late, "randomblob", "zeroblob", 1), c.script, c.fails)
+		})
+	}
+}
+
+// overtake commits a write once a script's first run has begun.
+func overtake(t *testing.T, late, script string, fails bool) {
 	reached, resume := make(chan struct{}), make(chan struct{})
 	var looks int
 	w := newSite(t, func(o *Options) {
@@ -276,6 +301,9 @@ func TestAnOverhaulRunsAgainIfATableHasChangedBeforeItLooks(t *testing.T) {
 	})
 	raw, _ := w.file()
 	want, _ := w.plainly(raw, late+";"+script)
+	if fails {
+		want, _ = w.plainly(raw, late)
+	}
 	migration := w.submit(script)
 	for waiting := true; waiting; {
 		select {
@@ -291,7 +319,7 @@ func TestAnOverhaulRunsAgainIfATableHasChangedBeforeItLooks(t *testing.T) {
 	}
 	f = w.await(migration).GetFailure()
 	raw, _ = w.file()
-	if got, _ := w.plainly(raw, ""); got != want || f != nil {
+	if got, _ := w.plainly(raw, ""); got != want || f.Is(failure.Rejected) != fails {
 		t.Error("the migration has missed an earlier commit, or failed:", f)
 	}
 }
@@ -306,7 +334,7 @@ func TestAnOverhaulThatCannotCommitWritesNothing(t *testing.T) {
 		"the voters lack quota": {"", func(o *Options) { o.Room = &grantingRoom{most: 400 - adminOverdraft} }, failure.DiskFull},
 		"the leader lacks disk": {"", func(o *Options) { o.Temp.Room = func() int64 { return pages.Size } }, failure.DiskFull},
 		"it fails at its end":   {"; INSERT INTO chat(author) VALUES (NULL)", nil, failure.Rejected},
-		"it leaves an orphan":   {"; PRAGMA foreign_keys = OFF; DELETE FROM account", nil, failure.Rejected},
+		"it leaves an orphan":   {"; PRAGMA foreign_keys = OFF; DELETE FROM account WHERE id = 1", nil, failure.Rejected},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newSite(t, c.change)

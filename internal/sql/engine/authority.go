@@ -282,6 +282,9 @@ func (c *conn) beforeRowChange(row sqlite3.PreUpdateData) {
 	for _, build := range c.builds {
 		build.note(&row)
 	}
+	if c.behindFence {
+		c.noteOverwrite(&row)
+	}
 	if own := c.budget.Indexes; own != nil && own.note(&row) {
 		own.ownChanges++
 	}

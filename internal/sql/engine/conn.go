@@ -48,8 +48,9 @@ type conn struct {
 	outdated bool
 	// builds are those of the Writer that is using the connection.
 	builds []*IndexBuild
-	// fence is that Writer's, while it runs a program.
-	fence *fence
+	// fence is that Writer's, while it runs a program, and behindFence says that it has one.
+	fence       *fence
+	behindFence bool
 	// recording says that the Writer wants each transaction's rows.
 	recording bool
 

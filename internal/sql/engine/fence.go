@@ -21,9 +21,12 @@ type fence struct {
 	// tables are closed, or all of them are.
 	tables map[string]bool
 	all    bool
+	// keys are the columns that must keep their values in some other tables, which can gain rows but lose none.
+	keys map[string]columnSet
 	// The rest is of the present run. companions has each table that programs have written, and those written along with it.
 	used, changed pageSet
 	companions    map[string][]string
+	overwritten   map[string]columnSet
 	broken        bool
 }
 
@@ -37,6 +40,7 @@ func (f *fence) reset(all bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.all, f.used, f.changed, f.companions, f.broken = f.all || all, nil, nil, map[string][]string{}, false
+	f.overwritten = map[string]columnSet{}
 }
 
 func (f *fence) isBroken() bool {
@@ -73,6 +77,25 @@ func (f *fence) use(number uint32, tables []string) (first bool, _ error) {
 	return first, nil
 }
 
+// keep has a table keep its rows, and their values in some columns.
+func (f *fence) keep(table string, keys columnSet) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.keys[table] = keys | columnAt(63); f.overwritten[table]&f.keys[table] != 0 { // a deletion has every bit
+		f.broken = true
+		return errBroken
+	}
+	return nil
+}
+
+// closeAll breaks the fence, for a reason that the next run would meet again.
+func (f *fence) closeAll() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.all, f.broken = true, true
+	return errBroken
+}
+
 // stops reports whether the fence, which may be nil, turns away a program that is about to commit or just has.
 func (f *fence) stops(c *conn) bool {
 	if f == nil {
@@ -80,13 +103,18 @@ func (f *fence) stops(c *conn) bool {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return c.schemaChanged || f.meets(c.file) || slices.ContainsFunc(c.written, func(name string) bool { return f.all || f.tables[name] })
+	return c.schemaChanged || f.meets(c) || slices.ContainsFunc(c.written, func(name string) bool { return f.all || f.tables[name] })
 }
 
-// meets reports whether a transaction has written a page that is used. Of the first, it may change the counts of pages.
-func (f *fence) meets(file *file) bool {
-	for n, page := range file.written {
-		if n > 0 && f.used.has(n+1) || n == 0 && !sameSchemaPage(page, &file.first) {
+// meets reports whether a transaction has written a key or a page that is used. Of the first page, it may change the counts of pages.
+func (f *fence) meets(c *conn) bool {
+	for table, columns := range c.overwritten {
+		if f.keys[table]&columns != 0 {
+			return true
+		}
+	}
+	for n, page := range c.file.written {
+		if n > 0 && f.used.has(n+1) || n == 0 && !sameSchemaPage(page, &c.file.first) {
 			return true
 		}
 	}
@@ -102,9 +130,12 @@ func (f *fence) note(c *conn) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.broken = f.broken || f.meets(c.file)
+	f.broken = f.broken || f.meets(c)
 	for n := range c.file.written {
 		f.changed.add(n + 1)
+	}
+	for table, columns := range c.overwritten {
+		f.overwritten[table] |= columns
 	}
 	for _, table := range c.written {
 		for _, name := range c.written {
@@ -120,5 +151,5 @@ func (f *fence) closed() []string {
 	if f.all {
 		return nil
 	}
-	return slices.Sorted(maps.Keys(f.tables))
+	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(f.tables)), maps.Keys(f.keys)))))
 }

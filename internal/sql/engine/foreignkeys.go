@@ -250,7 +250,7 @@ func (o oldOrphans) cover(key foreignKey, siblings []foreignKey, value string, r
 
 // verifyForeignKeys checks every row, after a transaction in which SQLite didn't.
 func (c *conn) verifyForeignKeys() error {
-	sparing := c.spareChildren()
+	sparing := c.spareTables()
 	children, err := c.children()
 	if err = cmp.Or(sparing, err); err != nil {
 		return err

@@ -33,6 +33,8 @@ type Overhaul struct {
 	// recorded says that the strand keeps a history, which needs the footprint.
 	recorded  bool
 	footprint []byte
+	// ranAs is the position that the program took for its own.
+	ranAs uint64
 	// prepared counts the pages that the program has written so far.
 	prepared atomic.Uint32
 
@@ -54,7 +56,7 @@ func (w *Writer) BeginOverhaul(tmp TempSpace) *Overhaul {
 	if w.fence != nil || w.parked.Parked > 0 {
 		panic("engine: an overhaul has begun before the last was over")
 	}
-	w.fence = &fence{tables: map[string]bool{}}
+	w.fence = &fence{tables: map[string]bool{}, keys: map[string]columnSet{}}
 	return &Overhaul{writer: w, tmp: tmp, fence: w.fence}
 }
 
@@ -75,18 +77,17 @@ func (o *Overhaul) Closed() []string {
 
 // Run runs the program. Its outcome stands only if the overhaul is not Broken. The snapshot isn't needed afterwards.
 func (o *Overhaul) Run(ctx context.Context, snapshot pages.Source, env programs.Env, program []byte, b Budget) Outcome {
-	var err error
-	if o.base, err = o.survey(ctx, snapshot); err != nil {
-		return Outcome{Err: err}
-	}
-	b.MaxDirtyPages, b.Indexes = 0, nil
+	b.MaxDirtyPages, b.Indexes, o.ranAs = 0, nil, env.Position+1
 	return aroundSetbacks(b, func(b Budget, known []setback) (out Outcome) {
-		if err := o.Close(); err != nil {
+		var err error
+		if o.base, err = o.survey(ctx, snapshot, program); err != nil {
+			return Outcome{Err: err}
+		} else if err := o.Close(); err != nil {
 			return Outcome{Err: err}
 		}
 		o.spill, o.move = o.tmp.NewSpill("the migration", o.base, o.base.count), move{}
 		o.prepared.Store(0)
-		err := o.inDraft(o.base, func(c *conn) error {
+		err = o.inDraft(o.base, func(c *conn) error {
 			c.meter, c.recording = meter{claim: b.Claim}, o.recorded
 			out = c.runProgram(ctx, env, program, false, b, known)
 			if c.complete(&out); !out.Wrote {
@@ -95,7 +96,7 @@ func (o *Overhaul) Run(ctx context.Context, snapshot pages.Source, env programs.
 			if o.footprint = programs.EveryValue().EncodeWithin(MaxRecordedBytes); o.recorded {
 				o.footprint = c.footprintOf(true)
 			}
-			o.spill.count = c.file.count
+			o.spill.count, o.base.loose = c.file.count, nil
 			return o.plan(ctx, c)
 		})
 		if err != nil {
@@ -164,6 +165,9 @@ type fenced struct {
 	free  pageSet
 	// hidden are the roots of the leader's own records. Those change all the time, and look empty to an ANALYZE or a REINDEX.
 	hidden []uint32
+	// loose pages may change, while the program checks its foreign keys: see [conn.spareTables].
+	loose    pageSet
+	counters counterMerge
 	// owners has the tables that a root page stands for, and definitions what the schema says of each table.
 	owners      map[uint32][]string
 	definitions map[string]storedDefinition
@@ -191,7 +195,7 @@ func (c *conn) storedDefinitions() (map[string]storedDefinition, error) {
 	return all, err
 }
 
-func (o *Overhaul) survey(ctx context.Context, snapshot pages.Source) (*fenced, error) {
+func (o *Overhaul) survey(ctx context.Context, snapshot pages.Source, program []byte) (*fenced, error) {
 	f := &fenced{count: snapshot.Count(), fence: o.fence, owners: map[uint32][]string{}}
 	c, err := openConn(snapshot, o.writer.pool.spareDir)
 	if err != nil {
@@ -199,7 +203,9 @@ func (o *Overhaul) survey(ctx context.Context, snapshot pages.Source) (*fenced, 
 	}
 	defer c.close()
 	err = c.guard(context.Background(), func() (err error) {
-		f.definitions, err = c.storedDefinitions()
+		if f.definitions, err = c.storedDefinitions(); err == nil {
+			f.counters, err = beginCounterMerge(c, f.definitions, program)
+		}
 		return err
 	})
 	for table, d := range f.definitions {
@@ -238,7 +244,7 @@ func (f *fenced) holds(number uint32) bool {
 }
 
 func (f *fenced) use(number uint32) error {
-	if !f.holds(number) {
+	if !f.holds(number) || f.loose.has(number) || number == f.counters.root {
 		return nil
 	}
 	first, err := f.fence.use(number, f.owners[number])
@@ -248,41 +254,30 @@ func (f *fenced) use(number uint32) error {
 	return err
 }
 
-// spareChildren precedes an overhaul's check of foreign keys. It leaves out the tables that can have no new orphan, since the
-// program has not even looked at them or at their parents. To check those would close them to other writes.
-func (c *conn) spareChildren() error {
-	if c.file.overhaul == nil {
-		return nil
-	}
-	base := c.file.overhaul.base
-	now, err := c.storedDefinitions()
-	untouched := func(table string) bool {
-		was, existed := base.definitions[table]
-		return existed && now[table].text == was.text && !slices.ContainsFunc(was.roots, base.fence.isUsed)
-	}
-	for table := range now {
-		keys, listing := c.keysOf(table)
-		if err = cmp.Or(err, listing); untouched(table) && !slices.ContainsFunc(keys, func(k foreignKey) bool { return !untouched(k.parent) }) {
-			c.spared = append(c.spared, table)
-		}
-	}
-	return err
-}
-
-// renumberRoots gives the schema the places of the trees that the program has created.
-func (o *Overhaul) renumberRoots() error {
+// finishDraft gives the schema the places of the trees that the program has created, and brings the file up to date with the strand.
+func (o *Overhaul) finishDraft() error {
 	return o.inDraft(o.spill, func(c *conn) error {
-		err := c.runSystem(func(s programs.System) error {
-			err := c.guard(context.Background(), func() error {
+		err := c.runSystem(func(programs.System) error {
+			return c.guard(context.Background(), func() error {
 				_, err := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, false)
-				return cmp.Or(err, c.exec("PRAGMA writable_schema = ON"))
+				err = cmp.Or(err, c.readyFor(true), o.mergeCounters(c), c.exec("PRAGMA writable_schema = ON"))
+				for _, root := range o.newRoots {
+					err = cmp.Or(err, c.exec(`UPDATE main.sqlite_schema SET rootpage = ? WHERE rowid = ?`, int64(o.places[root.number]), root.row))
+				}
+				return err
 			})
-			for _, root := range o.newRoots {
-				err = cmp.Or(err, s.Exec(`UPDATE main.sqlite_schema SET rootpage = ? WHERE rowid = ?`, int64(o.places[root.number]), root.row))
-			}
-			return err
 		}, true)
 		o.spill.count = c.file.count
 		return asFault(err)
+	})
+}
+
+// Redate follows the switch, which took a position. The program has dated the counters that it lost by its snapshot.
+func (o *Overhaul) Redate(position uint64) error {
+	return o.writer.System(func(s programs.System) error {
+		if rows, err := s.Query(`SELECT 1 FROM main.sqlite_schema WHERE name = ?`, lostCounters); len(rows) == 0 {
+			return err
+		}
+		return s.Exec(`UPDATE `+lostCounters+` SET position = ? WHERE position = ?`, int64(position), int64(o.ranAs))
 	})
 }

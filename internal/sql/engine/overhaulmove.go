@@ -56,7 +56,7 @@ func (o *Overhaul) plan(ctx context.Context, c *conn) error {
 	var roots [][]any
 	err := c.guard(ctx, func() (err error) {
 		roots, err = c.query(`SELECT rootpage, rowid FROM main.sqlite_schema WHERE rootpage > 0`)
-		return err
+		return cmp.Or(err, o.noteCounters(c))
 	})
 	for _, row := range roots {
 		root := newRoot{uint32(integer(row[0])), integer(row[1])}
@@ -279,12 +279,14 @@ func (o *Overhaul) relinked(number uint32) (*pages.Page, error) {
 func (o *Overhaul) Switch() error {
 	w := o.writer
 	o.base.pages = &w.batch
-	if len(o.newRoots) > 0 {
-		if err := o.renumberRoots(); err != nil {
-			return err
-		}
+	err := o.finishDraft()
+	if err == nil {
+		err = cmp.Or(o.takeFreed(), o.collectTree(context.Background(), 1))
 	}
-	if err := cmp.Or(o.takeFreed(), o.collectTree(context.Background(), 1)); err != nil {
+	if counters := o.base.counters.root; err == nil && counters != 0 {
+		err = o.collectTree(context.Background(), counters)
+	}
+	if err != nil {
 		return err
 	}
 	return w.beneathSQLite(func(first *pages.Page) error {

@@ -25,9 +25,10 @@ type transaction struct {
 	leaves   rowSet // see noteLeaf
 	erasures erasures
 
-	restored origin // of the file that it restores
-	undoes   uint64 // the position of the commit that it reverses
-	touches  touches
+	restored    origin // of the file that it restores
+	undoes      uint64 // the position of the commit that it reverses
+	touches     touches
+	overwritten map[string]columnSet // see noteOverwrite
 
 	dropping *drop // the running statement, if it is one
 
@@ -35,7 +36,7 @@ type transaction struct {
 
 	quotedBodies []string // the new views and triggers that have double quotes in them
 	dumped       []string // a dump's virtual tables, which wait for loadDumpedTables
-	spared       []string // see spareChildren
+	spared       []string // see spareTables
 	newTables    []string // those that it has created from a list of columns
 
 	schemaChanged    bool

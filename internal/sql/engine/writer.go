@@ -59,7 +59,7 @@ func (w *Writer) connect() error {
 		return errors.New("the writer is closed")
 	}
 	if w.conn != nil {
-		w.conn.builds, w.conn.recording = w.builds, w.steps != nil
+		w.conn.builds, w.conn.recording, w.conn.behindFence = w.builds, w.steps != nil, w.fence != nil
 		return nil
 	}
 	c, err := w.borrow()
@@ -71,7 +71,7 @@ func (w *Writer) connect() error {
 		c.close()
 		return asFault(err)
 	}
-	w.conn, c.builds, c.recording = c, w.builds, w.steps != nil
+	w.conn, c.builds, c.recording, c.behindFence = c, w.builds, w.steps != nil, w.fence != nil
 	return nil
 }
 
