@@ -32,8 +32,6 @@ const (
 	reportEvery  = time.Second
 	// A write that it turns away waits if the overhaul is younger than overhaulWait, since most are short.
 	overhaulWait = 10 * time.Second
-	// The pacer counts bytes on the way, of which a page takes few. A step's entry is applied in the loop's turn.
-	pagesPerChunkPage, maxStepPages = 4, 256
 )
 
 var errRestless = failure.New(failure.Overloaded, "the migration was not run, because the members or devices that it reads kept changing: try again")
@@ -51,10 +49,8 @@ type overhaul struct {
 	ran     chan struct{}
 	outcome engine.Outcome
 	result  trial
-	pacer
+	stride  stride
 }
-
-func (p *pacer) stepPages() int { return min(p.size/pages.Size*pagesPerChunkPage, maxStepPages) }
 
 // runOverhaul takes a job that has outgrown its trial a step towards its verdict.
 func (h *head) runOverhaul(j *job, env programs.Env) (*wire.Verdict, error) {
@@ -64,7 +60,7 @@ func (h *head) runOverhaul(j *job, env programs.Env) (*wire.Verdict, error) {
 		j.setAside()
 	}
 	if h.overhaul == nil && h.writer.Progress().Parked == 0 && h.memory.scrub.resting() {
-		h.overhaul = &overhaul{Overhaul: h.writer.BeginOverhaul(h.Temp), job: j, began: time.Now(), ended: make(chan struct{}), pacer: pacer{size: firstChunk}}
+		h.overhaul = &overhaul{Overhaul: h.writer.BeginOverhaul(h.Temp), job: j, began: time.Now(), ended: make(chan struct{})}
 		h.Logger.Info("a large migration has begun", "device", j.from)
 		return h.beginRun(j, env)
 	}
@@ -105,16 +101,16 @@ func (h *head) runOverhaul(j *job, env programs.Env) (*wire.Verdict, error) {
 			return nil, err
 		}
 		return h.concludeProgram(j, o.outcome)
-	case o.Needs() > 0 && !h.disksHold(h.inUse()+uint32(o.stepPages())): // other strands have taken it since
+	case o.Needs() > 0 && !h.disksHold(h.inUse()+maxStride): // other strands have taken it since
 		j.tried.want = o.result.want
 		return h.refuseForRoom(j)
 	default:
-		sources, err := o.Copy(o.stepPages())
+		sources, err := o.Copy(o.stride.next())
 		if err != nil {
 			return nil, err
 		}
-		h.open.paced, h.open.sources = true, sources
-		h.holdUntilLanded(j, &o.pacer)
+		h.open.sources = sources
+		h.holdDuring(j, h.pace(&o.stride))
 		return nil, errNoVerdict
 	}
 	h.endOverhaul()
@@ -237,21 +233,6 @@ func (s *Sequencer) holdUntil(j *job, closed <-chan struct{}, longest time.Durat
 	})
 }
 
-// holdUntilLanded holds a job until the open batch has committed, and tells a pacer how long that took.
-func (h *head) holdUntilLanded(j *job, p *pacer) {
-	landed, began := h.open.whenLanded(), time.Now()
-	h.holdDuring(j, func() { h.awaitLanding(landed, began, p) })
-}
-
-func (s *Sequencer) awaitLanding(landed <-chan struct{}, began time.Time, p *pacer) {
-	select {
-	case <-landed:
-		p.committed(time.Since(began))
-		s.Replica.Lighten()
-	case <-s.ctx.Done():
-	}
-}
-
 // yieldsToOverhaul has another member's copy of a migration wait for the verdict, as it would behind a small one.
 func (h *head) yieldsToOverhaul(j *job) bool {
 	if h.overhaul == nil || h.overhaul.job == j || j.permit == nil {
@@ -289,7 +270,7 @@ func (h *head) turnAway(j *job) {
 
 // clearing is the blanking of parked pages, a step at a time.
 type clearing struct {
-	pacer
+	stride   stride
 	inFlight atomic.Bool
 }
 
@@ -305,11 +286,10 @@ func (h *head) clearParked() error {
 		return nil
 	}
 	c := &h.clearing
-	c.size, h.open.paced = max(c.size, firstChunk), true
-	most, landed, began := c.stepPages(), h.open.whenLanded(), time.Now()
+	most, awaitLanding := c.stride.next(), h.pace(&c.stride)
 	c.inFlight.Store(true)
 	h.beside(func() {
-		h.awaitLanding(landed, began, &c.pacer)
+		awaitLanding()
 		c.inFlight.Store(false)
 		h.task.Kick()
 	})

@@ -47,3 +47,38 @@ func (p *pacer) committed(took time.Duration) {
 		}
 	}
 }
+
+// timeLanding returns a function that waits until the open batch has committed, and tells a pacer how long that took.
+func (h *head) timeLanding(p *pacer) (await func()) {
+	landed, began := h.open.whenLanded(), time.Now()
+	return func() {
+		select {
+		case <-landed:
+			p.committed(time.Since(began))
+			h.Replica.Lighten()
+		case <-h.ctx.Done():
+		}
+	}
+}
+
+// A step of minStride pages is no larger than a write that goes inline. One of maxStride takes a replica a few milliseconds.
+const minStride, maxStride = inlineShared / pages.Size, 256
+
+// stride is a pacer for steps that are counted in pages, each of which may take a few bytes of the entry or all its own.
+type stride struct {
+	pacer
+	pages int
+}
+
+func (s *stride) next() int { return max(s.pages, minStride) }
+
+// pace is [head.timeLanding] for such a step, which ends its batch.
+func (h *head) pace(s *stride) (await func()) {
+	s.size, h.open.paced = max(s.size, firstChunk), true
+	b, awaitLanding := h.open, h.timeLanding(&s.pacer)
+	return func() {
+		if awaitLanding(); h.ctx.Err() == nil {
+			s.pages = min(s.next()*s.size/max(b.bytes+len(b.results.GetRecord()), 1), 2*s.next(), maxStride)
+		}
+	}
+}

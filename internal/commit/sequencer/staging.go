@@ -100,7 +100,7 @@ func (h *head) stageChunk(st *stage) (bool, error) {
 		return false, err
 	}
 	st.nextRow++
-	h.holdUntilLanded(st.job, &st.pacer)
+	h.holdDuring(st.job, h.timeLanding(&st.pacer))
 	return true, nil
 }
 

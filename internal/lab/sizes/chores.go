@@ -37,6 +37,8 @@ const (
 // Chore is how long one took, and what the payers saw meanwhile.
 type Chore struct {
 	Ms int64 `json:"ms"`
+	// ClearedMs includes the clearing of the pages that a large migration has replaced.
+	ClearedMs int64 `json:"cleared_ms"`
 	// Refusal is the stated limit that stopped it.
 	Refusal string `json:"refusal,omitempty"`
 	load.Beside
@@ -276,6 +278,10 @@ func (r *run) timeChore(ctx context.Context, name string) (c Chore, err error) {
 		began := time.Now()
 		err := t.work(ctx)
 		c.Ms = time.Since(began).Milliseconds()
+		if err == nil {
+			err = r.awaitClearing(ctx, leader)
+		}
+		c.ClearedMs = time.Since(began).Milliseconds()
 		return err
 	})
 	c.VoterCPUUs = load.Ratio((r.voterCPU() - spent).Microseconds(), int64(c.Offered))
@@ -287,9 +293,18 @@ func (r *run) timeChore(ctx context.Context, name string) (c Chore, err error) {
 	}
 	after, uncounted := r.received(ctx)
 	c.DeviceKB, err = (after-before)/1000, errors.Join(err, uncounted)
-	r.log.Printf("%s: %d ms; payments p50 %.1f, p99 %.1f, max %.0f ms, misses %v, %.0f µs of CPU; worst sync %d ms; leader's peak %d MB; %d kB to a device %s",
-		name, c.Ms, c.P50Ms, c.P99Ms, c.MaxMs, c.Misses, c.VoterCPUUs, c.WorstSyncMs, c.LeaderMemoryMB, c.DeviceKB, c.Refusal)
+	r.log.Printf("%s: %d ms, cleared at %d; payments p50 %.1f, p99 %.1f, max %.0f ms, misses %v, %.0f µs of CPU; worst sync %d ms; leader's peak %d MB; %d kB to a device %s",
+		name, c.Ms, c.ClearedMs, c.P50Ms, c.P99Ms, c.MaxMs, c.Misses, c.VoterCPUUs, c.WorstSyncMs, c.LeaderMemoryMB, c.DeviceKB, c.Refusal)
 	return c, err
+}
+
+func (r *run) awaitClearing(ctx context.Context, leader *devnet.Process) error {
+	for {
+		if status, err := r.bed.StrandOn(leader).Status(ctx); err != nil || status.Migration == nil {
+			return err
+		}
+		load.SleepUntil(ctx, time.Now().Add(100*time.Millisecond))
+	}
 }
 
 func (r *run) voterCPU() (total time.Duration) {

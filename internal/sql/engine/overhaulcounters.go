@@ -70,7 +70,9 @@ func (o *Overhaul) noteCounters(c *conn) (err error) {
 		m.redefined[table] = now[table].text != was.text
 	}
 	m.after, err = c.countersByName()
-	delete(o.spill.slots, m.root-1) // so that the switch finds the strand's
+	if o.spill.Has(m.root - 1) {
+		o.spill.slots[m.root-1] = 0 // so that the switch finds the strand's
+	}
 	return cmp.Or(listing, err)
 }
 

@@ -42,10 +42,6 @@ const cachedPages = 256
 
 var draftCache = strconv.Itoa(cachedPages)
 
-func grown(list []uint32, number uint32) []uint32 {
-	return append(list, make([]uint32, max(int(number)+1-len(list), 0))...)
-}
-
 func (o *Overhaul) noteSource(number uint32) {
 	o.readBy = grown(o.readBy, number)
 	o.readBy[number] = uint32(len(o.base.order))

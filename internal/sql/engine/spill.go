@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"math"
 	"os"
 
 	"github.com/strandline/strandline/internal/disk/pages"
@@ -15,48 +16,49 @@ type Spill struct {
 	what  string
 	dir   string
 	file  *os.File
-	// slots has each page's place in the file, or blankSlot.
-	slots map[uint32]int64
+	// slots has, by page, 0 if it is unchanged, blankSlot, or its place in the file, counting from 1. A map would take ten times the memory.
+	slots []uint32
 	size  int64
 }
 
 const (
-	blankSlot = -1
+	blankSlot = math.MaxUint32
 	// spillStep is how much the file grows between two looks at the room.
 	spillStep = 1 << 20
 )
 
 // NewSpill returns one that has so many pages, and changes none yet. An error calls it what.
 func (t TempSpace) NewSpill(what string, base pages.Source, count uint32) *Spill {
-	return &Spill{base: base, count: count, tmp: t, what: what, slots: map[uint32]int64{}}
+	return &Spill{base: base, count: count, tmp: t, what: what}
 }
 
 // Count implements [pages.Source].
 func (s *Spill) Count() uint32 { return s.count }
 
 // Has reports whether it changes a page.
-func (s *Spill) Has(n uint32) bool {
-	_, ok := s.slots[n]
-	return ok
-}
+func (s *Spill) Has(n uint32) bool { return int(n) < len(s.slots) && s.slots[n] != 0 }
 
 // Read implements [pages.Source].
 func (s *Spill) Read(n uint32, dst *pages.Page) (err error) {
-	switch at, ok := s.slots[n]; {
-	case !ok && n < s.base.Count():
+	switch {
+	case !s.Has(n) && n < s.base.Count():
 		err = s.base.Read(n, dst)
-	case !ok || at == blankSlot:
+	case !s.Has(n) || s.slots[n] == blankSlot:
 		*dst = pages.Page{}
 	default:
-		_, err = s.file.ReadAt(dst[:], at)
+		_, err = s.file.ReadAt(dst[:], int64(s.slots[n]-1)*pages.Size)
 	}
 	return err
 }
 
+// grown returns a list that has a place for a number.
+func grown(list []uint32, number uint32) []uint32 {
+	return append(list, make([]uint32, max(int(number)+1-len(list), 0))...)
+}
+
 // Put changes a page.
 func (s *Spill) Put(n uint32, page *pages.Page) error {
-	at, ok := s.slots[n]
-	if !ok || at == blankSlot {
+	if s.slots = grown(s.slots, n); s.slots[n] == 0 || s.slots[n] == blankSlot {
 		if *page == *pages.Blank {
 			s.slots[n] = blankSlot
 			return nil
@@ -64,9 +66,10 @@ func (s *Spill) Put(n uint32, page *pages.Page) error {
 		if err := s.makeRoom(); err != nil {
 			return err
 		}
-		at, s.slots[n], s.size = s.size, s.size, s.size+pages.Size
+		s.size += pages.Size
+		s.slots[n] = uint32(s.size / pages.Size)
 	}
-	_, err := s.file.WriteAt(page[:], at)
+	_, err := s.file.WriteAt(page[:], int64(s.slots[n]-1)*pages.Size)
 	return err
 }
 
