@@ -131,10 +131,22 @@ func TestAHistoryGoesBackThroughALargeMigration(t *testing.T) {
 		must(a.Strand.KeepHistory(ctx, time.Hour))
 		mistake := must(a.Strand.Exec(ctx, "INSERT INTO t VALUES (1)")).Position
 		edit := must(a.Strand.Exec(ctx, "UPDATE photos SET place = 'elsewhere' WHERE id = 1")).Position
-		if err := <-a.migrate(a.Strand); err != nil {
+		a.Admit(a.Open(), "storage")
+		payer := a.Admit(a.Open(), "write")
+		time.Sleep(time.Minute)
+		done := a.migrate(a.Strand)
+		var paid []strandline.Position
+		for len(done) == 0 || must(a.Strand.Status(ctx)).Migration != nil {
+			paid = append(paid, must(payer.Exec(ctx, "INSERT INTO t VALUES (zeroblob(5000))")).Position)
+		}
+		if err := <-done; err != nil {
 			t.Fatal(err)
 		}
-		a.awaitStage(a.Strand, "")
+		path := filepath.Join(t.TempDir(), "midway.db")
+		if err := a.Strand.ExportAt(ctx, path, paid[len(paid)/4]); err != nil {
+			t.Fatal(err)
+		}
+		a.shows(must(a.Open().Create(ctx, "copy", strandline.CreateOptions{From: path})), oldPhotos)
 		must(a.Strand.Undo(ctx, mistake))
 		if _, err := a.Strand.Undo(ctx, edit); !strings.Contains(fmt.Sprint(err), "has redefined photos") {
 			t.Error("undoing a write to the old table gave", err)

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -93,6 +94,8 @@ func (j *job) expired(clockMs int64) bool {
 	return deadline != 0 && clockMs > deadline && (j.tried == nil || j.tried.stage == nil && !j.tried.outgrown)
 }
 
+func (j *job) whyExpired() error { return cmp.Or[error](j.line.turnedAway, errExpired) }
+
 // waited doesn't count the time that a line has spent behind its own job on trial.
 func (l *line) waited(j *job, clock time.Duration) time.Duration {
 	if l.paused {
@@ -152,17 +155,21 @@ func (s *Sequencer) cancelSweep() {
 
 // sweep is a task of its own, so that callers hear in time even while SQL holds the head up.
 func (s *Sequencer) sweep() {
-	var late, expired []*job
+	var late []*job
+	byReason := map[error][]*job{}
 	task.Locked(&s.mu, func() {
 		clock, soonMs := s.waitingClock(time.Now()), s.ClockMs()+2*sweepEvery.Milliseconds()
 		alone := len(s.queue.queued) == 1
 		late = s.queue.remove(func(l *line, j *job, _ int) bool {
 			return l.waited(j, clock) >= j.longestWait(alone) && j.sheddable()
 		})
-		expired = s.queue.remove(func(l *line, j *job, newer int) bool {
+		expired := s.queue.remove(func(l *line, j *job, newer int) bool {
 			onTrial := l.paused && newer == len(l.jobs)-1
 			return j.swept && !onTrial && j.chain == nil && j.expired(soonMs)
 		})
+		for _, j := range expired {
+			byReason[j.whyExpired()] = append(byReason[j.whyExpired()], j)
+		}
 		for _, j := range s.queue.queued {
 			j.swept = true
 		}
@@ -170,7 +177,9 @@ func (s *Sequencer) sweep() {
 		s.planSweep(time.Now())
 	})
 	s.refuse(errOverloaded, late...)
-	s.refuse(errExpired, expired...)
+	for reason, jobs := range byReason {
+		s.refuse(reason, jobs...)
+	}
 }
 
 // remove takes out the jobs that match. Each is shown with the number that were behind it in its line.

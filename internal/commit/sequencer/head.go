@@ -183,14 +183,14 @@ func (h *head) runNext() (bool, error) {
 		j = h.queue.next()
 		expired = j != nil && j.chain == nil && j.expired(h.ClockMs())
 		if j != nil && !expired {
-			h.working, h.backlog = began, len(h.queue.queued)
+			h.working, h.backlog, j.line.turnedAway = began, len(h.queue.queued), nil
 		}
 	})
 	if j == nil {
 		return false, nil
 	}
 	if expired {
-		h.refuse(errExpired, j)
+		h.refuse(j.whyExpired(), j)
 		return true, nil
 	}
 	if j.began.IsZero() {

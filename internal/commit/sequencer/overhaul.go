@@ -246,26 +246,30 @@ func (h *head) yieldsToOverhaul(j *job) bool {
 
 // turnAway follows a write that the overhaul has kept from committing.
 func (h *head) turnAway(j *job) {
-	o := h.overhaul
-	wait := time.Until(o.began.Add(overhaulWait))
-	if deadline := j.submit.GetDeadlineMs(); deadline != 0 { // its caller is to hear the reason
-		wait = min(wait, time.Duration(deadline-h.ClockMs())*time.Millisecond-4*sweepEvery)
-	}
-	if wait > sweepEvery && j.tried == nil {
-		h.holdUntil(j, o.ended, wait)
-		return
-	}
-	h.giveRoomBack(j)
-	detail := ""
+	o, detail := h.overhaul, ""
 	if closed := o.Closed(); !h.roster.IsConfined(j.from) {
 		if detail = fmt.Sprintf(" (%s)", h.writer.Progress()); len(closed) > 0 {
 			detail = fmt.Sprintf(" (%s, and uses %s)", h.writer.Progress(), failure.Shorten(strings.Join(closed, ", "), 200))
 		}
 	}
-	h.refuse(&failure.Error{
+	reason := &failure.Error{
 		Code: failure.Overloaded, RetryAfter: time.Second,
-		Message: "a large migration or restore is under way" + detail + ". This transaction would change what it uses, and was not run",
-	}, j)
+		Message: "a large migration or restore is under way" + detail + ". This transaction had to wait for it, and was not run",
+	}
+	wait := time.Until(o.began.Add(overhaulWait))
+	if deadline := j.submit.GetDeadlineMs(); deadline != 0 { // its caller is to hear the reason
+		wait = min(wait, time.Duration(deadline-h.ClockMs())*time.Millisecond-4*sweepEvery)
+	}
+	if wait <= sweepEvery || j.tried != nil {
+		h.giveRoomBack(j)
+		h.refuse(reason, j)
+		return
+	}
+	task.Locked(&h.mu, func() {
+		h.leaveRound(j)
+		j.line.turnedAway = reason
+	})
+	h.holdUntil(j, o.ended, wait)
 }
 
 // clearing is the blanking of parked pages, a step at a time.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/quota"
 	"github.com/strandline/strandline/internal/sql/engine"
@@ -88,6 +89,16 @@ func (w *site) send(sequence uint64, script string, deadlineMs int64) {
 	}
 	program, err := programs.OneShot(statements, programs.OneShotOptions{})
 	w.check(err)
+	w.sendProgram(sequence, program, deadlineMs)
+}
+
+func (w *site) run(program []byte) error {
+	w.sequence++
+	w.sendProgram(w.sequence, program, 0)
+	return w.await(w.sequence).GetFailure().Err()
+}
+
+func (w *site) sendProgram(sequence uint64, program []byte, deadlineMs int64) {
 	tx := &wire.Transaction{Sequence: sequence, Program: program}
 	w.s.Submit(founder, &wire.Submit{Incarnation: sequence, JoinedAt: 1, Patient: true, Transactions: []*wire.Transaction{tx}, DeadlineMs: deadlineMs, DeadlineTerm: w.s.Term})
 }
@@ -250,6 +261,10 @@ func (w *site) untilCopying() {
 }
 
 func TestAWriteThatAnOverhaulWouldLoseIsToldWhyAndNotRun(t *testing.T) {
+	bubble.Test(t, turnWritesAway)
+}
+
+func turnWritesAway(t *testing.T) {
 	w := newSite(t, nil)
 	migration := w.submit(referring)
 	w.untilCopying()
@@ -265,6 +280,11 @@ func TestAWriteThatAnOverhaulWouldLoseIsToldWhyAndNotRun(t *testing.T) {
 		}
 	}
 	patient := w.submit("INSERT INTO chat(author) VALUES (1)")
+	w.sequence++
+	w.send(w.sequence, payment, w.s.ClockMs()+4*sweepEvery.Milliseconds())
+	if f := (<-w.verdicts).GetFailure(); !strings.Contains(f.GetMessage(), "large migration") {
+		t.Error("a payment behind its member's write got", f)
+	}
 	if first, second := w.await(migration), w.await(patient); first.GetFailure() != nil || second.GetPosition() <= first.GetPosition() {
 		t.Error("the migration got", first, "and a write that could wait got", second)
 	}
@@ -355,5 +375,43 @@ func TestAnOverhaulThatCannotCommitWritesNothing(t *testing.T) {
 				t.Error("the rows have changed, or can't be written")
 			}
 		})
+	}
+}
+
+func TestARestoreInPartsOutlastsAChangeOfLeaderAndACommit(t *testing.T) {
+	w, ctx, path := newSite(t, nil), t.Context(), filepath.Join(t.TempDir(), "export.db")
+	raw, _ := w.file()
+	want, _ := w.plainly(raw, "")
+	head, err := w.s.Replica.Head()
+	w.check(err)
+	w.check(engine.Export(ctx, head, path))
+	head.Release()
+	w.await(w.submit(rebuild))
+	file, err := engine.OpenRestoreFile(ctx, path, engine.TempSpace{Dir: t.TempDir()})
+	w.check(err)
+	defer file.Close()
+	file.PartBytes = 8 << 10
+	var last error
+	var sent []int
+	for attempt, meanwhile := range []func(){func() { w.await(w.submit(payment)) }, w.crash, func() {}} {
+		head, err := w.s.Replica.Head()
+		w.check(err)
+		program, err := file.Program(ctx, head, head.Position)
+		head.Release()
+		w.check(err)
+		sent = append(sent, 0)
+		w.check(file.SendParts(program, last, func(part []byte) error { sent[attempt]++; return w.run(part) }))
+		meanwhile()
+		if last = w.run(program); engine.IsOvertaken(last) != (attempt < 2) {
+			t.Fatal("attempt", attempt, "gave", last)
+		}
+	}
+	w.settle()
+	raw, _ = w.file()
+	if got, payments := w.plainly(raw, ""); got != want || payments != 0 || last != nil {
+		t.Error("the rows are not the export's, with", payments, "payments, after", last)
+	}
+	if sent[1] >= sent[0] || sent[2] < sent[0] {
+		t.Error("the attempts sent", sent, "parts")
 	}
 }

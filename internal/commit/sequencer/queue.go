@@ -93,6 +93,8 @@ type line struct {
 	resumed time.Duration
 	// ofOutboxes says that the jobs are queued writes.
 	ofOutboxes bool
+	// turnedAway is why its last job had to wait, if that was for an overhaul. Those that expire behind it are told the same.
+	turnedAway error
 	// aside says that it is one job's, and no member's.
 	aside bool
 }

@@ -75,6 +75,8 @@ type RestoreFile struct {
 	origin
 	// Refusal is why the strand doesn't take its claim, or nil. The caller sets it for [RestoreFile.Program].
 	Refusal error
+	// PartBytes, unless 0, is for tests: the size at which the program and each of its parts end.
+	PartBytes int
 	// mirror, unless nil, is what the last program was made from.
 	mirror *mirror
 	// sent has the digests of the parts that the leader has taken.
@@ -105,7 +107,7 @@ func (b *RestoreFile) Close() error { return os.RemoveAll(b.dir) }
 // Program returns the restore as a program, given the strand's state at a position.
 // A later call mostly takes time only for what has changed since, and for the rows that differ.
 func (b *RestoreFile) Program(ctx context.Context, current pages.Source, position uint64) ([]byte, error) {
-	return b.program(ctx, current, position, b.mirror == nil && current.Count() <= maxRebuiltPages)
+	return b.program(ctx, current, position, b.mirror == nil && b.PartBytes == 0 && current.Count() <= maxRebuiltPages)
 }
 
 func (b *RestoreFile) program(ctx context.Context, current pages.Source, position uint64, mayRebuild bool) (program []byte, err error) {
@@ -133,11 +135,6 @@ func (b *RestoreFile) program(ctx context.Context, current pages.Source, positio
 		r.mayDiffer = earlier.suspects
 	}
 	switch program, err = b.write(ctx, r, held, mayRebuild, position); {
-	case errors.Is(err, failure.TooLarge):
-		r.mayDiffer, r.overflow = nil, &overflow{Parts: b.parts()}
-		if r.prelude, err = realign(ctx, held, b.wanted(), suspect); err == nil {
-			program, err = b.write(ctx, r, held, false, position)
-		}
 	case err != nil || r.differing == nil || b.tmp.Check(roomForCommit) != nil:
 	case earlier != nil:
 		b.mirror = earlier
@@ -172,6 +169,7 @@ func (b *RestoreFile) write(ctx context.Context, r *restore, held string, mayReb
 				return err
 			}
 		}
+		r.overflow = &overflow{Parts: b.parts(), programBytes: cmp.Or(b.PartBytes, programs.MaxProgram), partBytes: cmp.Or(b.PartBytes, partBytes)}
 		program, err = r.patch(position)
 		return err
 	})
@@ -216,8 +214,6 @@ type restore struct {
 	origin
 	// suspect names the held tables that can't be trusted to differ from the file's only as they seem to.
 	suspect []string
-	// prelude has the statements that make the strand what held is.
-	prelude []string
 	// mayDiffer has the only rows that need comparing, of the tables that it names. A patch fills differing likewise,
 	// but leaves out a table without row ids unless that is the same throughout.
 	mayDiffer, differing map[string][]programs.RowRange
@@ -289,9 +285,6 @@ func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, 
 	r.steps, r.err = programs.StepWriter{Steps: restoreHeader()}, nil
 	r.add("SELECT require("+guard+" = ?, ?)", value, overtaken)
 	r.addClaim()
-	for _, statement := range r.prelude {
-		r.add(statement)
-	}
 	each := func(objects []object, kind string, do func(object)) {
 		for _, o := range objects {
 			// Triggers have names of their own, which may be a table's.

@@ -121,8 +121,9 @@ func (c *conn) runRestoreParts(step programs.Step) error {
 // overflow is what a restore writes once its own program is full.
 type overflow struct {
 	Parts
-	program programs.StepWriter
-	digests []byte
+	programBytes, partBytes int
+	program                 programs.StepWriter
+	digests                 []byte
 }
 
 func restoreHeader() []byte {
@@ -136,7 +137,7 @@ func (r *restore) endPart(full bool) {
 		return
 	case o.program.Steps == nil:
 		o.program = r.steps
-	case len(r.steps.Steps) < partBytes/64 && !full:
+	case len(r.steps.Steps) < o.partBytes/64 && !full:
 		return
 	default:
 		digest, err := o.Put(r.steps.Steps)
@@ -148,7 +149,15 @@ func (r *restore) endPart(full bool) {
 
 // makeRoom precedes a step.
 func (r *restore) makeRoom(sql string) {
-	if o := r.overflow; o != nil && (r.steps.CheckRoom(sql, r.args, roomForDigests) != nil || o.program.Steps != nil && len(r.steps.Steps) > partBytes) {
+	o := r.overflow
+	if o == nil {
+		return
+	}
+	most := o.programBytes
+	if o.program.Steps != nil {
+		most = o.partBytes
+	}
+	if len(r.steps.Steps) > most || r.steps.CheckRoom(sql, r.args, roomForDigests) != nil {
 		r.endPart(true)
 	}
 }

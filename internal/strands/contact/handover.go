@@ -3,10 +3,12 @@ package contact
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
@@ -27,8 +29,23 @@ var errStillFetching = failure.New(failure.Overloaded, "no storage device that w
 func (c *Contact) Submit(ctx context.Context, r txn.Request) (txn.Receipt, error) {
 	return c.submitBy(ctx, r.Op, func(op []byte) (txn.Receipt, error) {
 		r.Op = op
-		return c.Submitter.Submit(ctx, r)
+		receipt, err := c.Submitter.Submit(ctx, r)
+		return receipt, c.adviseUpgrade(err)
 	})
+}
+
+// adviseUpgrade adds to an earlier leader's word that a transaction changes too many pages.
+func (c *Contact) adviseUpgrade(err error) error {
+	f, ok := err.(*failure.Error) //nolint:errorlint // only a bare failure is a verdict
+	if !ok || f.Code != failure.TooLarge || !strings.Contains(f.Message, "MiB of pages") && !strings.Contains(f.Message, "even when compressed") {
+		return err
+	}
+	if known := c.KnownRoster(); known == nil || known.Level >= level.Ledger {
+		return err
+	}
+	advised := *f
+	advised.Message += ". If it changes the schema, upgrade the strand's storage devices instead: from level 4 that has no such limit"
+	return &advised
 }
 
 // submitBy is Submit for a caller with its own way to send an op.
