@@ -79,6 +79,7 @@ func (h *head) pace(s *stride) (await func()) {
 	return func() {
 		if awaitLanding(); h.ctx.Err() == nil {
 			s.pages = min(s.next()*s.size/max(b.bytes+len(b.results.GetRecord()), 1), 2*s.next(), maxStride)
+			h.Replica.AwaitSaving(h.ctx)
 		}
 	}
 }

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"sync/atomic"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/sql/engine"
@@ -70,6 +72,15 @@ func (r *Replica) Lighten() {
 	if r.pages.Dirty() > checkpointBytes/3 {
 		r.heavy.Store(true)
 		r.upkeep.Kick()
+	}
+}
+
+// AwaitSaving follows Lighten, for a writer that would otherwise fill the memory sooner than the disk takes it. A disk that
+// fails is waited for only briefly.
+func (r *Replica) AwaitSaving(ctx context.Context) {
+	const most, look = checkpointBytes * 2 / 3, 5 * time.Millisecond
+	for until := time.Now().Add(timing.Patience); r.pages.Dirty() > most && time.Now().Before(until) && task.Sleep(ctx, look); {
+		r.Lighten()
 	}
 }
 
