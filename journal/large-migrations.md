@@ -40,6 +40,8 @@ It kept every write out from start to finish, and put the new pages beyond the s
 
 - Pages alone would do for a right answer, but a busy table would break the run each time, and only at the end of its scan. So a table closes when its root is first read. If it has been written since the snapshot, the run starts again with it closed, along with whatever its writers also write. A third run closes everything.
 - A transaction with foreign keys off checks every table's keys, which would have closed the ledger in every rebuild. It now passes over a table if neither that nor a parent has been looked at.
+- That check still read the accounts to which a rebuilt table refers, and so stopped every payment. It needs only their keys. So such a parent stays open to inserts and to updates of other columns, which SQLite's hook tells apart.
+- `sqlite_sequence` is one page that every `AUTOINCREMENT` table shares, and most frameworks make only such tables. The switch merges its rows, and the run starts again only if both sides have changed the same counter.
 - `ANALYZE` and `REINDEX` read the leader's private tables, which change with every entry. The run sees those empty, as an export does.
 
 **Where the pages wait.**
@@ -60,6 +62,14 @@ It kept every write out from start to finish, and put the new pages beyond the s
 ## Restores
 
 The rows that don't fit one program go ahead in parts of 4 MB, which the leader keeps in files and in no log. A private table would have sent them to every replica twice. A change of leader loses them, and costs an attempt. Parts are named by their digests and end with each table, so an attempt that was overtaken sends only what has changed.
+
+That replaced 170 lines which guessed how to take back an added column or a new name, so as to keep the rows under the limit. The price is that such a restore now sends the whole table. With 700 MB of random bytes beside payments it took 114 s, for about 80 of which they were kept out.
+
+## What running it found
+
+- **The pacer counted pages as if each took a quarter of its size.** A cleared page takes two bytes of an entry, and a copied one about a hundred. A step is now sized by the bytes of the one before.
+- **Pages came sooner than the leader's disk took them.** On a loaded machine its peak was 366 MB, and once its own snapshot expired, which ended the tenure. A step now waits while over 21 MB are unsaved.
+- **The voters took a busy leader for a slow one,** twice in one migration, which then started over. They spare a leader for a second after each entry that tells of long work, and those came exactly once a second. They now come every 0.4 s. A leader that is slower by 250 ms still loses its place, as it should for the payments' sake.
 
 ## What is left
 

@@ -66,7 +66,7 @@ Two kinds of change leave a row's leaf as it was. SQLite overwrites a value of t
 
 These are single runs on shared cores, and the first row's were others. Most of the 1.1 s was the pause before a refused payment was sent again. In `strandlab sizes` at 200 MB, 31 payments were refused before that second change, and none after it, with a p99 of 71 ms.
 
-**What still goes by the size.** A table without row ids is compared whole if any of it differs or has changed. All is copied again if the schema changes meanwhile, if the restore takes back a change of it, or if under 128 MiB of disk would be left for the commit.
+**What still goes by the size.** A table without row ids is compared whole if any of it differs or has changed. All is copied again if the schema changes meanwhile, or if under 128 MiB of disk would be left for the commit.
 
 **The limit of 32 MiB** stayed until [large migrations](large-migrations.md#restores) had lifted those of one log entry.
 

@@ -29,7 +29,8 @@ const (
 	maxRuns = 4
 	// It has [MaxSchemaTime] again for each pagesPerTime that the strand has in use.
 	pagesPerTime = 256 << 20 / pages.Size
-	reportEvery  = time.Second
+	// Its entries also tell the voters of long work, which spares a busy leader their challenges for a second.
+	reportEvery = 400 * time.Millisecond
 	// A write that it turns away waits if the overhaul is younger than overhaulWait, since most are short.
 	overhaulWait = 10 * time.Second
 )
@@ -66,7 +67,7 @@ func (h *head) runOverhaul(j *job, env programs.Env) (*wire.Verdict, error) {
 	}
 	o := h.overhaul
 	if o == nil || o.job != j { // the last one's pages are being cleared, or it is still under way
-		h.holdUntil(j, nil, reportEvery/4)
+		h.holdUntil(j, nil, reportEvery/2)
 		return nil, errNoVerdict
 	}
 	select {
