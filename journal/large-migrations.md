@@ -65,6 +65,31 @@ The rows that don't fit one program go ahead in parts of 4 MB, which the leader 
 
 That replaced 170 lines which guessed how to take back an added column or a new name, so as to keep the rows under the limit. The price is that such a restore now sends the whole table. With 700 MB of random bytes beside payments it took 114 s, for about 80 of which they were kept out.
 
+## Figures
+
+Each is one run. All the processes shared four cores, on a machine that was busy with other work, so the times are upper bounds.
+
+`strandlab sizes`, at 400 payments a second. Each table is half of its strand. This build lacked the last two cures below:
+
+| | 200 MB | 2 GB |
+|---|--:|--:|
+| `rebuild-table`: commits after; payments' p99; missed | 5.6 s; 74 ms; none | 58 s; 140 ms; none |
+| Sent to a member, with the payments | 2.9 MB | 28 MB |
+| The leader's peak | 176 MB | **366 MB**, and 258 in an earlier run |
+| `drop-table`: commits after; missed | 0.6 s; none | 5.2 s; none |
+| `rebuild-ledger`, the payments' own table | 17 s, **for which they were refused** | **Failed** after 155 s, when the lead had moved twice, with a peak of 469 MB |
+
+One table of 2 GB, of random bytes, with a foreign key, an index and `AUTOINCREMENT`, on three voters:
+
+| | Rebuilt in | Payments' p99; missed | The leader's peak | Another strand's p99 |
+|---|--:|--:|--:|--:|
+| With a map for the file's pages, and one payer | 55 s | 52 ms; none | 318 MB | |
+| As it is now, with six payers and three times the machine's load | 188 s | 142 ms; none | 284 MB | 76 ms, and 31 before |
+
+Dropping it took 2.7 s in the first run, and clearing it 11 s more.
+
+**The roofline.** The leader reads the table, writes and reads the file, reads the old pages again to encode, and saves the new ones: about five passes, or 10 s for 2 GB at 1 GB/s. Writing takes two thirds of the time, because one step is in flight at a time, so that a payment waits behind at most one.
+
 ## What running it found
 
 - **The pacer counted pages as if each took a quarter of its size.** A cleared page takes two bytes of an entry, and a copied one about a hundred. A step is now sized by the bytes of the one before.
