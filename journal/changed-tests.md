@@ -801,3 +801,9 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | `TestAFullOrHungDiskHoldsUpARollCallOnlyUntilTheCallerHasANewSeat` became `…OnlyUntilMostHaveAnswered`. It demands the old seat and a claim on it, where it demanded a new seat. The time and the commit are the same | The proof has changed on purpose | PENDING |
 | `TestVouchingTakesBackASeatThatWasAboutToBeReplaced` and `TestVouchingBringsBackAVoterThatIsBetweenTwoSeats` lose the calls that have a fence. In `TestOldVotersThatHaveOnlyTakenNewSeatsAreNotFrozen` the folder is a copy | Each is about a new seat, which a plain reboot among five no longer takes. They demand the same | PENDING |
 | The model of reboots has room for five devices, and eight more searches | The earlier searches have the same bounds | PENDING |
+
+### Full links
+
+| Test | Why | Verdict |
+|---|---|---|
+| `TestThinRelaysRecoverOnceAPeakHasPassed` has relays of 110 kB a second, not 125 | It had not failed. But 0.54 to 0.64 of its peak now paid in time, and at 0.7 it says that the peak is too light. Four runs gave 0.55 to 0.60. Its loads and limits are the same | PENDING |

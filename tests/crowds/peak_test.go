@@ -148,7 +148,7 @@ func TestThinRelaysRecoverOnceAPeakHasPassed(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still in the network
-		const usual, relays, uplink, peakSeconds = 60, 6, 125_000, 15
+		const usual, relays, uplink, peakSeconds = 60, 6, 110_000, 15
 		p := newPaydayOf(t, relays, uplink, 25)
 		before := p.offer(usual, 5*time.Second)
 		sentBefore := p.sentByRelays()
