@@ -88,6 +88,7 @@ type batch struct {
 	// parcel, unless nil, opens the bytes that were staged for its last write.
 	parcel func() (*pages.Parcel, error)
 	tables []string
+	owners engine.Owners
 	cutAt  time.Time
 	// bytes is the size of its delta, once that has been encoded.
 	bytes  int
@@ -185,6 +186,7 @@ func (h *head) cut() error {
 		return err
 	}
 	b.changes, b.tables = h.writer.Cut()
+	b.owners = h.writer.TakeOwners(h.Replica.Followed())
 	b.steps, b.position = h.writer.TakeSteps(), h.position
 	if len(b.changes.Pages) == 0 && !b.uncertain && h.flights.count() == 0 {
 		h.announce(b, h.Replica.State().Index) // these verdicts were all committed before
@@ -257,7 +259,7 @@ func (h *head) propose(b *batch) {
 	}
 	var index uint64
 	if err == nil && h.ctx.Err() == nil {
-		h.Replica.Prepare(h.sum, after, b.changes)
+		h.Replica.Prepare(h.sum, after, b.changes, b.owners)
 		index, err = h.Propose(wire.MarshalEntry(entry, &b.results))
 	}
 	if err != nil && h.ctx.Err() == nil {

@@ -23,28 +23,29 @@ var errDamaged = errors.New("the replica is damaged")
 type prepared struct {
 	before, after pages.Checksum
 	changes       pages.Changes
+	owners        engine.Owners
 }
 
 // Prepare spares the leader from decoding its own batch. Batches must be prepared in the order they are proposed.
-func (r *Replica) Prepare(before, after pages.Checksum, changes pages.Changes) {
+func (r *Replica) Prepare(before, after pages.Checksum, changes pages.Changes, owners engine.Owners) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.prepared = append(r.prepared, prepared{before, after, changes})
+	r.prepared = append(r.prepared, prepared{before, after, changes, owners})
 }
 
-func (r *Replica) takePrepared(b *wire.Batch) (pages.Changes, bool) {
+func (r *Replica) takePrepared(b *wire.Batch) (prepared, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.prepared) == 0 {
-		return pages.Changes{}, false
+		return prepared{}, false
 	}
 	p := r.prepared[0]
 	if uint64(p.before) != b.GetBefore() || uint64(p.after) != b.GetAfter() {
 		r.prepared = nil // another leader's batch has taken their place
-		return pages.Changes{}, false
+		return prepared{}, false
 	}
 	r.prepared[0], r.prepared = prepared{}, r.prepared[1:]
-	return p.changes, true
+	return p, true
 }
 
 // Apply advances through committed entries that are already in the log. It keeps those before a failure.
@@ -104,6 +105,8 @@ type step struct {
 	points []point // after each entry
 	// tables are those that commits have changed, and named also those that a later batch may refer back to.
 	tables, named []string
+	// owners follows only the tables for all of whose changes it has the rows.
+	owners engine.Owners
 	// borrowed says that the pages are the sequencer's too, so that they can't be used again.
 	borrowed bool
 	// saved lists the pages that have gone straight to the disk, and so are not among the changes.
@@ -168,10 +171,19 @@ type effect struct {
 	changes       pages.Changes
 	tables, named []string
 	borrowed      bool
+	owners        engine.Owners
 }
 
 func (s *step) add(e effect) {
 	s.state, s.points, s.borrowed = e.state, append(s.points, point{e.state.Index, e.state.Checksum}), e.borrowed
+	for _, table := range e.tables {
+		if !slices.Contains(e.owners.Followed, table) {
+			s.owners.Followed = slices.DeleteFunc(s.owners.Followed, func(t string) bool { return t == table })
+		} else if !slices.Contains(s.tables, table) {
+			s.owners.Followed = append(s.owners.Followed, table)
+		}
+	}
+	s.owners.Rows = append(s.owners.Rows, e.owners.Rows...)
 	s.tables, s.named = union(s.tables, e.tables), union(s.named, e.named)
 	if len(s.Changes.Pages) == 0 {
 		s.Changes = e.changes
@@ -226,7 +238,8 @@ func (r *Replica) applyBatch(next *effect, before pages.Source, batch *wire.Batc
 	if batch.GetBefore() != uint64(next.state.Checksum) {
 		return nil // every replica skips a batch that was built on other pages
 	}
-	if next.changes, next.borrowed = r.takePrepared(batch); !next.borrowed {
+	own, borrowed := r.takePrepared(batch)
+	if next.changes, next.owners, next.borrowed = own.changes, own.owners, borrowed; !borrowed {
 		if next.changes, err = decodeBatch(before, batch, maxPages); err != nil {
 			return err
 		}
@@ -319,9 +332,7 @@ func (r *Replica) lockedPublish(s *step, advance func()) (divergence error) {
 		}
 	}
 	advance()
-	if r.news.Load().note(next.Index, s.tables...); next.Roster != prev.Roster {
-		r.news.Load().note(next.Index, engine.AnyTable)
-	}
+	r.news.Load().noteStep(s, next.Roster != prev.Roster)
 	r.state.Store(next)
 	if len(s.tables) > 0 || next.Position != prev.Position {
 		for w := range r.watchers {

@@ -286,7 +286,7 @@ func (r *Replica) begin(first *State) {
 	r.postponed.Store(0)
 	r.shedTo.Store(0)
 	r.recent = []point{{first.Index, first.Checksum}}
-	r.news.Load().note(first.Index, engine.AnyTable)
+	r.news.Load().note(first.Index, anything)
 	r.state.Store(first)
 	for w := range r.watchers {
 		w.note(r.tables)

@@ -140,8 +140,8 @@ func (c *conn) tablesScanned(p *prepared) ([]string, error) {
 	return names, nil
 }
 
-// noteScanned adds a statement's tables to the transaction's [Inputs].
-func (c *conn) noteScanned(p *prepared) {
+// noteScanned adds a statement's tables to the transaction's [Inputs]. own, unless empty, is one of which it reads only its member's rows.
+func (c *conn) noteScanned(p *prepared, own string) {
 	if !c.budget.ListsInputs {
 		return
 	}
@@ -150,7 +150,11 @@ func (c *conn) noteScanned(p *prepared) {
 		names = []string{AnyTable}
 	}
 	for _, name := range slices.Concat(p.reads, names) {
-		c.scanned = addName(c.scanned, name)
+		if own != "" && name == own {
+			c.ownRead = addName(c.ownRead, name)
+		} else {
+			c.scanned = addName(c.scanned, name)
+		}
 	}
 }
 

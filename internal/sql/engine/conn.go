@@ -53,6 +53,8 @@ type conn struct {
 	behindFence bool
 	// recording says that the Writer wants each transaction's rows.
 	recording bool
+	// followed has the tables whose rows' owners it wants.
+	followed []string
 
 	// trusted is set while the node's own SQL runs, and compiling while a statement is prepared.
 	trusted   bool
@@ -150,6 +152,9 @@ func (c *conn) configure() error {
 	c.db.PreUpdateHook(func(row sqlite3.PreUpdateData) {
 		if c.beforeRowChange(row); c.recording {
 			c.noteTouch(&row)
+		}
+		if c.followed != nil {
+			c.noteOwners(&row)
 		}
 	})
 	// Defensive mode shields the schema table and FTS5's own tables. No function is unsafe in a view or trigger.

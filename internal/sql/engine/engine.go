@@ -100,6 +100,8 @@ type Outcome struct {
 type Inputs struct {
 	// Tables are those that it has read, in lower case. [AnyTable] says that any change may matter.
 	Tables []string
+	// Own are those of which it has read only the rows that its member owns.
+	Own []string
 	// Personal says that it has asked who runs it, and Fleeting that it has asked for the time, the position or random numbers.
 	Personal, Fleeting bool
 }

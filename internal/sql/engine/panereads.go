@@ -160,7 +160,7 @@ func (t *paneTable) Open() (sqlite3.VTabCursor, error) {
 }
 
 // prepareOwn compiles a query that the engine has written for the member. The caller releases it.
-func (v *visit) prepareOwn(sql string) (*prepared, error) {
+func (v *visit) prepareOwn(sql, own string) (*prepared, error) {
 	c := v.host
 	if p := c.members.bySQL[sql]; p != nil && p.inUse { // another cursor is amid it
 		delete(c.members.bySQL, sql)
@@ -168,7 +168,7 @@ func (v *visit) prepareOwn(sql string) (*prepared, error) {
 	}
 	p, err := c.prepare([]byte(sql), (*conn).admit)
 	if err == nil {
-		c.noteScanned(p)
+		c.noteScanned(p, own)
 	}
 	return p, err
 }
@@ -193,7 +193,7 @@ func (c *scanCursor) Filter(_ int, plan string, args ...sqlite3.Value) error {
 	sql, values := c.pane().scanFor(plan, args, c.w.metStrayText)
 	encoded, err := programs.AppendArgs(nil, values, nil)
 	if err == nil {
-		c.query, err = c.w.prepareOwn(sql)
+		c.query, err = c.w.prepareOwn(sql, "")
 	}
 	if err == nil {
 		c.query.inUse = true
@@ -365,7 +365,7 @@ func (v *visit) fetch(p *pane, key int, value []any) ([][]any, error) {
 	if rows, known := v.fetched[fetchKey{sql, string(args)}]; known || err != nil {
 		return rows, err
 	}
-	query, err := v.prepareOwn(sql)
+	query, err := v.prepareOwn(sql, p.ownTable)
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,8 @@ type pane struct {
 	identity []int
 	// rowID is a name of the row id that no column has taken.
 	rowID string
+	// ownTable, unless empty, is the table of which the view shows only its reader's own rows.
+	ownTable string
 	// kept has the rows, if they are not the host's.
 	kept *programs.Result
 }
@@ -159,6 +161,8 @@ func (c *conn) describePane(name string, held caps.Set) (*pane, error) {
 			return nil, err
 		}
 		p.identify(primary)
+	} else if p.ownTable, err = c.ownTableOf(name); err != nil {
+		return nil, err
 	}
 	return p, c.findCollations(p)
 }

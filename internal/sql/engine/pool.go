@@ -162,7 +162,7 @@ func (p *Pool) tryOnce(ctx context.Context, base Base, env programs.Env, program
 	o := c.runProgram(ctx, env, program, readOnly, budget, known)
 	o.UsedClock = c.world.used&programs.FlagClock != 0
 	if budget.ListsInputs {
-		o.Inputs = &Inputs{Tables: c.scanned, Personal: c.world.personal, Fleeting: c.world.used != 0}
+		o.Inputs = &Inputs{Tables: c.scanned, Own: c.ownRead, Personal: c.world.personal || c.ownRead != nil, Fleeting: c.world.used != 0}
 	}
 	c.meter.handOver(ctx, len(o.Results))
 	if o.Wrote {

@@ -21,6 +21,8 @@ type transaction struct {
 	rows     rowWatch
 	written  []string // the tables that may have changed
 	scanned  []string // those that it has read, if its budget asks
+	ownRead  []string // those of which it has read only its member's rows
+	owned    ownedRows
 
 	leaves   rowSet // see noteLeaf
 	erasures erasures
@@ -137,6 +139,7 @@ func (c *conn) rollback() {
 
 func (c *conn) noteWrites(p *prepared) {
 	if p.Class == sqltext.ClassChange {
+		c.owned.unknown = c.owned.unknown || p.copiesRecords || p.edit != nil
 		for _, name := range p.writes {
 			c.written = addName(c.written, name)
 		}
@@ -263,7 +266,7 @@ func (c *conn) runDirectly(sql, args []byte, mayContinue bool) (p *prepared, e p
 			e, err = c.perform(p, args)
 			c.ended = c.ended || c.rows.violation != nil
 		}
-		c.noteScanned(p)
+		c.noteScanned(p, "")
 		p.release()
 		c.forgetSchemaAfter(p)
 		c.undid = c.undid || err != nil || p.Kind == sqltext.Savepoint

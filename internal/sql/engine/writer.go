@@ -25,6 +25,7 @@ type Writer struct {
 	conn   *pooled       // nil until it is next needed, after one was spoiled or given back
 	batch  pages.Overlay // the head, with everything committed since the last cut
 	tables map[string]struct{}
+	owners Owners
 	closed bool
 	// schema is that of the connection that it last gave back, and lent names that spell. They are zero once another
 	// connection has been taken, since that may change anything.
@@ -59,6 +60,7 @@ func (w *Writer) connect() error {
 		return errors.New("the writer is closed")
 	}
 	if w.conn != nil {
+		w.conn.followed = w.owners.Followed
 		w.conn.builds, w.conn.recording, w.conn.behindFence = w.builds, w.steps != nil, w.fence != nil
 		return nil
 	}
@@ -71,6 +73,7 @@ func (w *Writer) connect() error {
 		c.close()
 		return asFault(err)
 	}
+	c.followed = w.owners.Followed
 	w.conn, c.builds, c.recording, c.behindFence = c, w.builds, w.steps != nil, w.fence != nil
 	return nil
 }
@@ -222,6 +225,7 @@ func (w *Writer) settle(committed bool) {
 		for _, name := range c.written {
 			w.tables[name] = struct{}{}
 		}
+		w.keepOwners(c.conn)
 		if w.steps != nil {
 			w.recordRows(redefined || userVersion(c.file.first[:]) != version)
 		}
@@ -264,6 +268,7 @@ func (w *Writer) Rest() {
 	if c == nil {
 		return
 	}
+	c.followed = nil
 	c.lent, c.builds, c.recording = spells.Add(1), nil, false
 	if c.schema.partial {
 		c.schema.name = nameOfSpell(c.lent)

@@ -2,6 +2,7 @@ package localtxn
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	MaxHoldsPerDevice = maxHolds / 4
 	// restFactor keeps all of a node's looks for changes to about a quarter of a core, as far as [txn.LongestRest] allows.
 	restFactor = 4
+	// spreadEach is the time over which each hold of a crowd is spread.
+	spreadEach = time.Millisecond
 )
 
 // holder names a hold. A device has one in a strand for its slow queries, and one for the rest.
@@ -95,4 +98,12 @@ func (h *holds) restLeft(who holder) (own, shared time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return max(time.Until(h.rested[who].own), 0), max(time.Until(h.rested[who].shared), 0)
+}
+
+// spread returns a random wait for a hold that has been woken together with others. Their replies would otherwise leave
+// in one burst, and payments would wait behind that.
+func (h *holds) spread() time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return rand.N(1 + min(time.Duration(max(len(h.of)-maxLooking, 0))*spreadEach, txn.LongestRest))
 }

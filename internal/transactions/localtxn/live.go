@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/transactions/txn"
@@ -60,6 +62,9 @@ type liveAnswer struct {
 	epoch uint64
 	// news says that the device lacks a result, or must ask for more.
 	news bool
+	// inputs are those of all the results. With fleeting, any commit may change one.
+	inputs   []replica.Input
+	fleeting bool
 }
 
 // RunLive answers the remote read of a device's live queries, without what the device has of their results.
@@ -168,6 +173,8 @@ func (l liveRead) add(ctx context.Context, r *Reading, q *liveQuery, a *liveAnsw
 		return errReplyFull
 	}
 	a.Body, a.news = programs.AppendBytes(a.Body, part), a.news || part != nil
+	a.inputs = append(a.inputs, result.inputs...)
+	a.fleeting = a.fleeting || result.fleeting || slices.Contains(result.inputs, replica.Input{Table: engine.AnyTable})
 	took := result.took
 	if r.Env.Caps.Confined() { // a finer time could tell of hidden rows
 		took = took.Round(10 * time.Millisecond)
@@ -189,7 +196,7 @@ func (l liveRead) recall(q *liveQuery, held caps.Set) []*liveResult {
 func (l liveRead) resultOf(ctx context.Context, r *Reading, q *liveQuery) (*liveResult, error) {
 	for _, last := range l.recall(q, r.Env.Caps) {
 		// Unchanged is asked first, since a replica follows its tables only from then on.
-		if !last.fleeting && last.epoch == r.Base.Epoch && (l.Replica.Unchanged(last.tables, min(last.index, r.Base.Index)) || last.index == r.Base.Index) {
+		if !last.fleeting && last.epoch == r.Base.Epoch && (l.Replica.Unchanged(last.inputs, min(last.index, r.Base.Index)) || last.index == r.Base.Index) {
 			return last, nil
 		}
 	}
@@ -207,7 +214,10 @@ func (l liveRead) resultOf(ctx context.Context, r *Reading, q *liveQuery) (*live
 		Pieces: programs.Cut(o.Results), epoch: r.Base.Epoch, index: r.Base.Index, fleeting: o.Inputs.Fleeting, usedClock: o.UsedClock, took: time.Since(began),
 	}
 	for _, name := range o.Inputs.Tables {
-		result.tables = append(result.tables, wire.Text(name))
+		result.inputs = append(result.inputs, replica.Input{Table: wire.Text(name)})
+	}
+	for _, name := range o.Inputs.Own {
+		result.inputs = append(result.inputs, replica.Input{Table: name, Member: r.Env.Member})
 	}
 	key := liveKey{statement: q.hash, caps: r.Env.Caps}
 	if o.Inputs.Personal || o.Inputs.Fleeting {
@@ -238,22 +248,26 @@ func (l liveRead) hold(ctx context.Context) (*liveAnswer, error) {
 	}
 	beating.Go(func() {
 		for wait := txn.HedgeAfter / 4; task.Sleep(ctx, wait); wait = holdBeat {
-			l.promise(holdBeat + txn.HedgeAfter)
+			if l.promise(holdBeat + txn.HedgeAfter); !l.votes() {
+				cancel()
+			}
 		}
 	})
 	return l.awaitNews(ctx, asker), nil
 }
 
-// awaitNews looks after each commit. It gives nothing if a look fails, since the fresh read will say why.
+// awaitNews looks after each commit that may matter. It gives nothing if a look fails, since the fresh read will say why.
 func (l liveRead) awaitNews(ctx context.Context, asker string) *liveAnswer {
 	listener := l.Replica.Listen(asker)
 	defer listener.Close()
-	l.reader.readStale() // so that a voter which doesn't lead is told of commits at once
+	l.reader.readStale()                // so that a voter which doesn't lead is told of commits at once
+	last := &liveAnswer{fleeting: true} // until a look has shown what the results depend on
 	for seen := l.asked.GetPosition(); l.votes(); {
-		if l.Replica.Advanced().Until(ctx, func() bool { return l.Replica.State().Position > seen || !l.votes() }) != nil {
+		crowded := l.awaitChange(ctx, last, seen)
+		if ctx.Err() != nil {
 			return nil
 		}
-		leave := l.awaitLook(ctx, listener, seen)
+		leave := l.awaitLook(ctx, listener, seen, crowded)
 		position := l.Replica.State().Position
 		a, err := l.look(ctx)
 		switch leave(); {
@@ -264,16 +278,34 @@ func (l liveRead) awaitNews(ctx context.Context, asker string) *liveAnswer {
 		case a.news:
 			return a
 		default:
-			seen = position
+			seen, last = position, a
 		}
 	}
 	return nil
 }
 
+// awaitChange returns after a commit that may have changed an answer, and reports whether that may have woken a crowd.
+func (l liveRead) awaitChange(ctx context.Context, a *liveAnswer, seen uint64) (crowded bool) {
+	if a.fleeting {
+		_ = l.Replica.Advanced().Until(ctx, func() bool { return l.Replica.State().Position > seen || !l.votes() }) // the caller looks at ctx
+		return false
+	}
+	changed, stop := l.Replica.NextChange(a.inputs, a.GetIndex())
+	defer stop()
+	select {
+	case <-changed:
+	case <-ctx.Done():
+	}
+	return !l.Replica.Unchanged(slices.DeleteFunc(slices.Clone(a.inputs), func(i replica.Input) bool { return i.Member != "" }), a.GetIndex())
+}
+
 // awaitLook returns once the holder has rested, and the crowd has let it through. A commit after seen that names its
 // member spares it both, all but the rest that it would have if it were alone.
-func (l liveRead) awaitLook(ctx context.Context, listener *replica.Listener, seen uint64) (leave func()) {
+func (l liveRead) awaitLook(ctx context.Context, listener *replica.Listener, seen uint64, crowded bool) (leave func()) {
 	own, shared := l.shared.holds.restLeft(l.who)
+	if crowded {
+		shared = max(shared, l.shared.holds.spread())
+	}
 	if own > 0 {
 		task.Sleep(ctx, own)
 	}

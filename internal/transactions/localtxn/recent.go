@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
@@ -35,8 +36,7 @@ type liveKey struct {
 type liveResult struct {
 	*programs.Pieces
 	epoch, index uint64
-	// tables are those that it read, as a commit names them.
-	tables []string
+	inputs       []replica.Input
 	// fleeting says that it can't be given again, as one that asked for the time can't.
 	fleeting, usedClock bool
 	took                time.Duration
