@@ -32,7 +32,8 @@ const (
 	// maxPieces is twice as many as the largest result usually has. One with more is sent whole.
 	maxPieces = 1 << 15
 	// editsFormat begins a list of edits, and no result.
-	editsFormat = 0xfe
+	editsFormat   = 0xfe
+	splicesFormat = 0xfd
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -76,15 +77,26 @@ func firstPiece(rest []byte, longest int) (length int) {
 // Size is about the memory that p holds.
 func (p *Pieces) Size() int { return cap(p.Whole) + 3*cap(p.Names) }
 
-// span returns count pieces, from the first on.
-func (p *Pieces) span(first, count int) []byte {
-	start := func(i int) int {
-		if i == 0 {
-			return 0
-		}
-		return p.ends[i-1]
+// start returns where a piece begins, or where the last ends.
+func (p *Pieces) start(i int) int {
+	if i == 0 {
+		return 0
 	}
-	return p.Whole[start(first):start(first+count)]
+	return p.ends[i-1]
+}
+
+// span returns count pieces, from the first on.
+func (p *Pieces) span(first, count int) []byte { return p.Whole[p.start(first):p.start(first+count)] }
+
+func nameAt(names []byte, i int) uint32 { return binary.LittleEndian.Uint32(names[i*nameSize:]) }
+
+// placesOf finds the first piece with each name.
+func placesOf(names []byte) map[uint32]int {
+	places := make(map[uint32]int, len(names)/nameSize)
+	for i := len(names)/nameSize - 1; i >= 0; i-- {
+		places[nameAt(names, i)] = i
+	}
+	return places
 }
 
 // Edits returns what makes p of the pieces with some names. That is the whole result, if nothing is shorter.
@@ -92,23 +104,18 @@ func (p *Pieces) Edits(names []byte) []byte {
 	if len(names) == 0 || len(names) > maxPieces*nameSize || p.ends == nil {
 		return p.Whole
 	}
-	name := func(names []byte, i int) uint32 { return binary.LittleEndian.Uint32(names[i*nameSize:]) }
-	old := len(names) / nameSize
-	places := make(map[uint32]int, old)
-	for i := old - 1; i >= 0; i-- {
-		places[name(names, i)] = i
-	}
+	old, places := len(names)/nameSize, placesOf(names)
 	edits := append([]byte{editsFormat}, p.Digest...)
 	for i := 0; i < len(p.ends); { // each edit is new bytes, and then a run of old pieces
 		first, from, run := i, 0, 0
 		for ; i < len(p.ends); i++ {
-			if place, found := places[name(p.Names, i)]; found {
+			if place, found := places[nameAt(p.Names, i)]; found {
 				from = place
 				break
 			}
 		}
 		edits = AppendBytes(edits, p.span(first, i-first))
-		for ; i < len(p.ends) && from+run < old && name(names, from+run) == name(p.Names, i); i++ {
+		for ; i < len(p.ends) && from+run < old && nameAt(names, from+run) == nameAt(p.Names, i); i++ {
 			run++
 		}
 		edits = binary.AppendUvarint(binary.AppendUvarint(edits, uint64(from)), uint64(run))
@@ -119,12 +126,38 @@ func (p *Pieces) Edits(names []byte) []byte {
 	return edits
 }
 
+// Splices are [Pieces.Edits] for a sender that has the old result's bytes, and so need not send whole pieces.
+func (p *Pieces) Splices(old *Pieces) []byte {
+	places, splices := placesOf(old.Names), append([]byte{splicesFormat}, p.Digest...)
+	// Each is the new bytes from done to at, and then old ones. The next piece that both have shows where to look for those.
+	for done, at, from, i := 0, 0, 0, 0; ; {
+		run := 0
+		for at+run < len(p.Whole) && from+run < len(old.Whole) && p.Whole[at+run] == old.Whole[from+run] {
+			run++
+		}
+		splices = binary.AppendUvarint(binary.AppendUvarint(AppendBytes(splices, p.Whole[done:at]), uint64(from)), uint64(run))
+		if done = at + run; len(splices) >= len(p.Whole) {
+			return p.Whole
+		} else if done == len(p.Whole) {
+			return splices
+		}
+		for at, from = len(p.Whole), len(old.Whole); i < len(p.ends) && at == len(p.Whole); i++ {
+			if place, found := places[nameAt(p.Names, i)]; found && p.start(i) >= done {
+				at, from = p.start(i), old.start(place)
+			}
+		}
+		for at > done && from > 0 && p.Whole[at-1] == old.Whole[from-1] {
+			at, from = at-1, from-1
+		}
+	}
+}
+
 // ErrOtherPieces says that edits were meant for other pieces, so that the whole result is needed.
 var ErrOtherPieces = errors.New("the pieces don't make up the result")
 
-// Apply returns the result that [Pieces.Edits] stand for. p is nil on a device that has none yet.
+// Apply returns the result that [Pieces.Edits] or [Pieces.Splices] stand for. p is nil on a device that has none yet.
 func (p *Pieces) Apply(edits []byte) (*Pieces, error) {
-	if len(edits) == 0 || edits[0] != editsFormat {
+	if len(edits) == 0 || edits[0] != editsFormat && edits[0] != splicesFormat {
 		return Cut(bytes.Clone(edits)), nil
 	}
 	if p == nil {
@@ -132,13 +165,17 @@ func (p *Pieces) Apply(edits []byte) (*Pieces, error) {
 	}
 	d := Decoder{Rest: edits[1:]}
 	digest, whole := d.take(digestSize), make([]byte, 0, len(p.Whole)+len(edits))
-	for have := uint64(len(p.ends)); len(d.Rest) > 0; {
+	have, span := uint64(len(p.ends)), p.span
+	if edits[0] == splicesFormat {
+		have, span = uint64(len(p.Whole)), func(from, run int) []byte { return p.Whole[from : from+run] }
+	}
+	for len(d.Rest) > 0 {
 		whole = append(whole, d.Bytes()...)
 		from, run := d.uvarint(), d.uvarint()
 		if d.Bad || from > have || run > have-from || len(whole) > MaxResult {
 			return nil, ErrOtherPieces
 		}
-		whole = append(whole, p.span(int(from), int(run))...)
+		whole = append(whole, span(int(from), int(run))...)
 	}
 	if next := Cut(whole); bytes.Equal(next.Digest, digest) {
 		return next, nil

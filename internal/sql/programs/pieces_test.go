@@ -29,9 +29,10 @@ func TestEditsMakeTheNewResultOfTheOld(t *testing.T) {
 			at := 1 + random.IntN(len(now))
 			now = slices.Replace(now, at, min(at+random.IntN(200), len(now)), listings(random, random.IntN(4))...)
 		}
-		edits := Cut(now).Edits(Cut(old).Names)
-		if got, err := Cut(old).Apply(edits); err != nil || !bytes.Equal(got.Whole, now) || len(edits) > len(now) {
-			t.Fatalf("%d bytes of edits, from %d bytes to %d: %v", len(edits), len(old), len(now), err)
+		for _, edits := range [][]byte{Cut(now).Edits(Cut(old).Names), Cut(now).Splices(Cut(old))} {
+			if got, err := Cut(old).Apply(edits); err != nil || !bytes.Equal(got.Whole, now) || len(edits) > len(now) {
+				t.Fatalf("%d bytes of edits, from %d bytes to %d: %v", len(edits), len(old), len(now), err)
+			}
 		}
 	}
 }
@@ -52,6 +53,18 @@ func TestAChangeIsShortWhereverItFalls(t *testing.T) {
 		at := random.IntN(len(old) - 80)
 		if edits := Cut(slices.Delete(slices.Clone(old), at, at+80)).Edits(had.Names); len(edits) > 2000 {
 			t.Fatalf("%d bytes of edits for a change at %d", len(edits), at)
+		}
+	}
+}
+
+func TestSplicesHaveLittleButTheNewBytes(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 9))
+	old := listings(random, 200)
+	for range 200 {
+		now := slices.Insert(slices.Clone(old[:len(old)-100]), 1+random.IntN(len(old)/2), listings(random, 3)...) // as in a list of the latest rows
+		splices := Cut(now).Splices(Cut(old))
+		if _, err := Cut(old[:len(old)/2]).Apply(splices); len(splices) > 140 || !errors.Is(err, ErrOtherPieces) {
+			t.Fatalf("%d bytes for 100 new ones, and on another result: %v", len(splices), err)
 		}
 	}
 }

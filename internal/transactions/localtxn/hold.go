@@ -103,7 +103,12 @@ func (h *holds) restLeft(who holder) (own, shared time.Duration) {
 // spread returns a random wait for a hold that has been woken together with others. Their replies would otherwise leave
 // in one burst, and payments would wait behind that.
 func (h *holds) spread() time.Duration {
+	return rand.N(1 + min(time.Duration(h.crowd())*spreadEach, txn.LongestRest))
+}
+
+// crowd counts the holds beyond those that can all look at once.
+func (h *holds) crowd() int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return rand.N(1 + min(time.Duration(max(len(h.of)-maxLooking, 0))*spreadEach, txn.LongestRest))
+	return max(len(h.of)-maxLooking, 0)
 }

@@ -26,8 +26,7 @@ import (
 )
 
 const (
-	// holdBeat is how often a device hears that its read is still held, and so about how soon it notices a voter's death.
-	holdBeat = 2 * time.Second
+	confirmEvery = 200 * time.Millisecond
 	// maxLooking bounds a strand's looks that queue for a turn, since one commit may wake thousands.
 	maxLooking = 16
 	// worthAsking is the size of a result from which it is cheaper to ask a device for its pieces than to send it whole.
@@ -41,6 +40,8 @@ type liveRead struct {
 	queries []*liveQuery
 	asked   *wire.Live
 	promise member.Promise
+	// confirmed is the replica's epoch, once that is known to be as new as the call.
+	confirmed *uint64
 }
 
 // liveQuery is one of them.
@@ -59,7 +60,6 @@ func (q *liveQuery) program() ([]byte, error) {
 // liveAnswer is what they give on one snapshot.
 type liveAnswer struct {
 	*wire.Reply
-	epoch uint64
 	// news says that the device lacks a result, or must ask for more.
 	news bool
 	// inputs are those of all the results. With fleeting, any commit may change one.
@@ -68,30 +68,56 @@ type liveAnswer struct {
 }
 
 // RunLive answers the remote read of a device's live queries, without what the device has of their results.
-// Holding it back decides only when it runs. It is then as fresh as any other, and the device's rights are checked as for any.
+// It is as fresh as any other, whether or not it is held back, and the device's rights are checked on the state that it shows.
 func (s *Server) RunLive(ctx context.Context, from ids.Device, program []byte, live *wire.Live, promise member.Promise) (_ *wire.Reply, err error) {
-	l := liveRead{Server: s, who: holder{caller{Strand: s.ID, Device: from}, live.GetSlow()}, asked: live, promise: promise}
+	l := &liveRead{Server: s, who: holder{caller{Strand: s.ID, Device: from}, live.GetSlow()}, asked: live, promise: promise}
 	if l.queries, err = liveQueriesOf(program, live); err != nil {
 		return nil, err
 	}
-	var found *liveAnswer
 	if live.GetHoldMs() > 0 {
-		if found, err = l.hold(ctx); err != nil {
+		if found, err := l.hold(ctx); err != nil {
+			return nil, err
+		} else if found != nil {
+			return found.Reply, nil
+		}
+	}
+	r, err := l.reading(ctx)
+	if err != nil { // a fresh read will say why, if that matters
+		if r, err = unlessClosed(s.readFor(ctx, from, 0)); err != nil {
 			return nil, err
 		}
 	}
-	r, err := unlessClosed(s.readFor(ctx, from, 0))
-	if err != nil {
-		return nil, err
-	}
 	defer r.Release()
-	if found != nil && found.epoch == r.Base.Epoch && found.GetIndex() == r.Snapshot.Index {
-		return found.Reply, nil
-	}
 	return s.inTurn(ctx, from, promise, func(ctx context.Context) (*wire.Reply, error) {
 		a, err := l.answer(ctx, r)
 		return a.Reply, err
 	})
+}
+
+// confirm makes sure that the replica has every commit acknowledged before the call. So has each later state of its epoch,
+// and a hold can then answer as soon as it has news, where a read index would take another round trip.
+func (l *liveRead) confirm(ctx context.Context) error {
+	r, err := unlessClosed(l.readFor(ctx, l.who.Device, 0))
+	if err == nil {
+		l.confirmed = new(r.Base.Epoch)
+		r.Release()
+	}
+	return err
+}
+
+var errUnconfirmed = errors.New("the replica is not known to be as new as the call")
+
+// reading returns the replica's present state, if that follows from a confirmed one.
+func (l *liveRead) reading(ctx context.Context) (*Reading, error) {
+	if l.confirmed == nil || !l.votes() || !l.Verified() {
+		return nil, errUnconfirmed
+	}
+	r, err := unlessClosed(l.reader.reading(ctx, l.who.Device, txn.Fresh))
+	if err == nil && r.Base.Epoch != *l.confirmed {
+		r.Release()
+		return nil, errUnconfirmed
+	}
+	return r, err
 }
 
 func liveQueriesOf(program []byte, live *wire.Live) (queries []*liveQuery, _ error) {
@@ -127,8 +153,8 @@ var (
 )
 
 // answer runs each query by itself, with all the limits of a read, until the device's slice of time or the reply is full.
-func (l liveRead) answer(ctx context.Context, r *Reading) (_ *liveAnswer, err error) {
-	a := &liveAnswer{Reply: r.reply(), epoch: r.Base.Epoch}
+func (l *liveRead) answer(ctx context.Context, r *Reading) (_ *liveAnswer, err error) {
+	a := &liveAnswer{Reply: r.reply()}
 	slice := time.Duration(l.asked.GetSliceMs()) * time.Millisecond
 	over := time.Now().Add(min(cmp.Or(slice, protocol.MaxTime), protocol.MaxTime))
 	for i := 0; err == nil && i < len(l.queries) && (i == 0 || time.Now().Before(over)); i++ {
@@ -153,7 +179,7 @@ func (l liveRead) answer(ctx context.Context, r *Reading) (_ *liveAnswer, err er
 }
 
 // add puts in an answer what the device lacks of a query's result.
-func (l liveRead) add(ctx context.Context, r *Reading, q *liveQuery, a *liveAnswer) error {
+func (l *liveRead) add(ctx context.Context, r *Reading, q *liveQuery, a *liveAnswer) error {
 	result, err := l.resultOf(ctx, r, q)
 	if err != nil {
 		return err
@@ -164,6 +190,8 @@ func (l liveRead) add(ctx context.Context, r *Reading, q *liveQuery, a *liveAnsw
 		q.names = result.Names
 	case !l.asked.GetTakesEdits():
 		part = result.Whole
+	case result.splices != nil && bytes.Equal(result.splicedOn, q.seen):
+		part = result.splices
 	case len(l.asked.GetPieces()) == 0 && q.names == nil && len(q.seen) > 0 && len(result.Whole) >= worthAsking:
 		return errNeedsPieces
 	default:
@@ -184,7 +212,7 @@ func (l liveRead) add(ctx context.Context, r *Reading, q *liveQuery, a *liveAnsw
 }
 
 // recall returns a query's last results, and learns the device's pieces from them if it can.
-func (l liveRead) recall(q *liveQuery, held caps.Set) []*liveResult {
+func (l *liveRead) recall(q *liveQuery, held caps.Set) []*liveResult {
 	last, names := l.shared.recent.find(l.ID, liveKey{q.hash, held, l.who.Device}, q.seen)
 	if q.names == nil && len(l.asked.GetPieces()) == 0 {
 		q.names = names
@@ -193,8 +221,9 @@ func (l liveRead) recall(q *liveQuery, held caps.Set) []*liveResult {
 }
 
 // resultOf runs a query, unless an earlier run is certain to have given the same.
-func (l liveRead) resultOf(ctx context.Context, r *Reading, q *liveQuery) (*liveResult, error) {
-	for _, last := range l.recall(q, r.Env.Caps) {
+func (l *liveRead) resultOf(ctx context.Context, r *Reading, q *liveQuery) (*liveResult, error) {
+	earlier := l.recall(q, r.Env.Caps)
+	for _, last := range earlier {
 		// Unchanged is asked first, since a replica follows its tables only from then on.
 		if !last.fleeting && last.epoch == r.Base.Epoch && (l.Replica.Unchanged(last.inputs, min(last.index, r.Base.Index)) || last.index == r.Base.Index) {
 			return last, nil
@@ -219,6 +248,9 @@ func (l liveRead) resultOf(ctx context.Context, r *Reading, q *liveQuery) (*live
 	for _, name := range o.Inputs.Own {
 		result.inputs = append(result.inputs, replica.Input{Table: name, Member: r.Env.Member})
 	}
+	if len(earlier) > 0 {
+		result.follow(earlier[len(earlier)-1])
+	}
 	key := liveKey{statement: q.hash, caps: r.Env.Caps}
 	if o.Inputs.Personal || o.Inputs.Fleeting {
 		key.device = l.who.Device
@@ -228,7 +260,7 @@ func (l liveRead) resultOf(ctx context.Context, r *Reading, q *liveQuery) (*live
 }
 
 // hold returns once a result seems to have changed, or the time is up. It gives the answer of a look that has found a change.
-func (l liveRead) hold(ctx context.Context) (*liveAnswer, error) {
+func (l *liveRead) hold(ctx context.Context) (*liveAnswer, error) {
 	asker, err := l.MemberOf(l.who.Device)
 	if err != nil {
 		return nil, err
@@ -236,6 +268,7 @@ func (l liveRead) hold(ctx context.Context) (*liveAnswer, error) {
 	_, held, _ := l.Replica.State().Roster.Authority(l.who.Device) // only to find hints by
 	var beating sync.WaitGroup
 	defer beating.Wait()
+	call := ctx
 	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(l.asked.GetHoldMs())*time.Millisecond, txn.LongestHold))
 	defer cancel()
 	leave, ok := l.shared.holds.enter(l.who, asker, cancel)
@@ -247,19 +280,40 @@ func (l liveRead) hold(ctx context.Context) (*liveAnswer, error) {
 		l.recall(q, held)
 	}
 	beating.Go(func() {
-		for wait := txn.HedgeAfter / 4; task.Sleep(ctx, wait); wait = holdBeat {
-			if l.promise(holdBeat + txn.HedgeAfter); !l.votes() {
+		first := txn.HoldBeat
+		if !l.asked.GetTakesEdits() { // an older program expects a word as soon as for any read
+			first = txn.HedgeAfter / 4
+		}
+		for wait := first; task.Sleep(ctx, wait); wait = txn.HoldBeat {
+			if l.promise(txn.HoldBeat + txn.HedgeAfter); !l.votes() {
 				cancel()
 			}
 		}
 	})
-	return l.awaitNews(ctx, asker), nil
+	listener := l.Replica.Listen(asker)
+	defer listener.Close()
+	l.awaitCompany(ctx, listener)
+	if err := l.confirm(call); err != nil {
+		return nil, err
+	}
+	return l.awaitNews(ctx, listener), nil
+}
+
+// awaitCompany has a crowd's holds ask for their read indexes at the same moments, so that one serves many.
+func (l *liveRead) awaitCompany(ctx context.Context, listener *replica.Listener) {
+	namedAt, named := listener.Named()
+	if namedAt > l.asked.GetPosition() || l.shared.holds.crowd() == 0 {
+		return
+	}
+	select {
+	case <-time.After(time.Until(time.Now().Truncate(confirmEvery).Add(confirmEvery))):
+	case <-named:
+	case <-ctx.Done():
+	}
 }
 
 // awaitNews looks after each commit that may matter. It gives nothing if a look fails, since the fresh read will say why.
-func (l liveRead) awaitNews(ctx context.Context, asker string) *liveAnswer {
-	listener := l.Replica.Listen(asker)
-	defer listener.Close()
+func (l *liveRead) awaitNews(ctx context.Context, listener *replica.Listener) *liveAnswer {
 	l.reader.readStale()                // so that a voter which doesn't lead is told of commits at once
 	last := &liveAnswer{fleeting: true} // until a look has shown what the results depend on
 	for seen := l.asked.GetPosition(); l.votes(); {
@@ -285,7 +339,7 @@ func (l liveRead) awaitNews(ctx context.Context, asker string) *liveAnswer {
 }
 
 // awaitChange returns after a commit that may have changed an answer, and reports whether that may have woken a crowd.
-func (l liveRead) awaitChange(ctx context.Context, a *liveAnswer, seen uint64) (crowded bool) {
+func (l *liveRead) awaitChange(ctx context.Context, a *liveAnswer, seen uint64) (crowded bool) {
 	if a.fleeting {
 		_ = l.Replica.Advanced().Until(ctx, func() bool { return l.Replica.State().Position > seen || !l.votes() }) // the caller looks at ctx
 		return false
@@ -301,7 +355,7 @@ func (l liveRead) awaitChange(ctx context.Context, a *liveAnswer, seen uint64) (
 
 // awaitLook returns once the holder has rested, and the crowd has let it through. A commit after seen that names its
 // member spares it both, all but the rest that it would have if it were alone.
-func (l liveRead) awaitLook(ctx context.Context, listener *replica.Listener, seen uint64, crowded bool) (leave func()) {
+func (l *liveRead) awaitLook(ctx context.Context, listener *replica.Listener, seen uint64, crowded bool) (leave func()) {
 	own, shared := l.shared.holds.restLeft(l.who)
 	if crowded {
 		shared = max(shared, l.shared.holds.spread())
@@ -328,9 +382,9 @@ func (l liveRead) awaitLook(ctx context.Context, listener *replica.Listener, see
 }
 
 // look answers from this voter's replica alone.
-func (l liveRead) look(ctx context.Context) (a *liveAnswer, err error) {
+func (l *liveRead) look(ctx context.Context) (a *liveAnswer, err error) {
 	err = l.inSpareTurn(ctx, l.who.Device, func(ctx context.Context) error {
-		r, err := l.reader.reading(ctx, l.who.Device, txn.Fresh)
+		r, err := l.reading(ctx)
 		if err != nil {
 			return err
 		}

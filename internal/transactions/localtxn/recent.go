@@ -37,9 +37,20 @@ type liveResult struct {
 	*programs.Pieces
 	epoch, index uint64
 	inputs       []replica.Input
+	// splices make it of the query's result before, which had the digest splicedOn. That is what most devices have.
+	splices, splicedOn []byte
 	// fleeting says that it can't be given again, as one that asked for the time can't.
 	fleeting, usedClock bool
 	took                time.Duration
+}
+
+// follow works out the splices, before the result is shared.
+func (r *liveResult) follow(before *liveResult) {
+	if bytes.Equal(r.Digest, before.Digest) {
+		r.splices, r.splicedOn = before.splices, before.splicedOn
+	} else if splices := r.Splices(before.Pieces); len(splices) < len(r.Whole) {
+		r.splices, r.splicedOn = splices, before.Digest
+	}
 }
 
 // version is what it takes to edit a result that a device has.
@@ -94,7 +105,7 @@ func (c *recentResults) add(strand ids.Strand, key liveKey, result *liveResult) 
 		e.versions = slices.Delete(e.versions, 0, max(len(e.versions)-maxEarlier, 0))
 	}
 	e.versions = append(e.versions, version{result.Digest, result.Names})
-	e.size = recentOverhead + e.last.Size()
+	e.size = recentOverhead + e.last.Size() + cap(e.last.splices)
 	for _, v := range e.versions {
 		e.size += cap(v.digest) + cap(v.names)
 	}

@@ -243,9 +243,12 @@ func (c *RemoteClient) ask(ctx context.Context, callFor callFor, targets []ids.D
 	var pending unanswered
 	for next := true; len(pending) > 0 || len(targets) > 0; {
 		if next && len(targets) > 0 {
-			silence.Reset(expect(targets[0], 0))
+			call, first := callFor(targets[0]), time.Duration(0)
+			if call.GetLive().GetHoldMs() > 0 {
+				first = HoldBeat + HedgeAfter
+			}
+			silence.Reset(expect(targets[0], first))
 			go func(to ids.Device) {
-				call := callFor(to)
 				// In the feed's lane, the reply would wait behind the very entries that the caller couldn't wait for.
 				reply, err := c.Device.Call(ctx, to, wire.LaneFor(proto.Size(call)), c.ID, call, func(within time.Duration) {
 					select {

@@ -14,6 +14,9 @@ import (
 // and so hears of no commit, can keep a live query standing still.
 const LongestHold = 15 * time.Second
 
+// HoldBeat is how often a device hears that its read is still held, and so about how soon it notices a voter's death.
+const HoldBeat = 2 * time.Second
+
 // LongestRest bounds the pause after a live query has run, here or on a voter. Most of the time that it took may have been
 // a frozen process's, or a hung disk's.
 const LongestRest = 2 * time.Second

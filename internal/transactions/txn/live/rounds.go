@@ -55,9 +55,12 @@ func (r *round) hold() time.Duration {
 // run makes rounds for as long as anyone wants them.
 func (l *Queries) run() {
 	var voter ids.Device // that gave the last answer, and may hold the next. It is zero after a failure
-	failures := 0
+	failures, leader := 0, l.client.Courier.Leader()
 	for r := l.begin(); r != nil; r = l.begin() {
 		began, from, gap, networkChanged := time.Now(), r.position, roundGap, l.client.Device.NetworkChanged.Next()
+		if now := l.client.Courier.Leader(); now != leader && !now.IsZero() { // only a leader knows whom a commit concerns
+			leader, r.behind = now, r.behind || now != voter
+		}
 		r.behind = r.behind || voter == ids.Device{}
 		var err error
 		if voter, err = l.ask(r, voter); err != nil && !r.behind { // that says little, until an ordinary read has tried the other voters
