@@ -79,3 +79,43 @@ Only the leader knows whom a commit names. A device goes on holding at the voter
 ## A second reading
 
 `TestConfinedMembersWatchOnlyWhatHasCommittedWhileVotersAndPhonesComeAndGo` stamps each row with its position, and checks every result that eight live queries have shown against the final table. Voters are cut off and phones sleep throughout. It found nothing in 40 seeds, and keeps three. Its first form failed in 8 of the 40, by putting a phone to sleep before its first result, which ends a live query as the manual says. The 6 s were not explained.
+
+## Own rows
+
+SQL took 59% of the leader's time, for personal results that nearly always came out the same.
+
+| Option | Judgement |
+|---|---|
+| Note the keys that a query seeks | SQLite has no hook for a seek |
+| Find them in its bytecode | It needs to know which instructions write which registers, and changes with the plan |
+| Run personal queries half as often | It keeps the waste, and takes 4 of the promised 5 s |
+| Read the view's text, and have the preupdate hook note whose rows a commit changes | Chosen, and the only one built |
+
+A row's owners are the members whose ids are among its values, before or after. A view of one table whose `WHERE` demands its reader's id depends only on that member's rows. Anything that the reading doesn't know counts as the whole table, and so does a commit of over 256 rows. The hook looks only at tables that such a query has asked about, so other strands pay nothing. Only the leader knows the owners, so a device that hears of a new leader moves its hold there.
+
+Cheaper looks would only have come more often, since a rest is a multiple of its look. So a hold now waits on its inputs, and a commit wakes only those that it concerns. A new listing still wakes all, and those are spread over 2 s.
+
+Three smaller changes followed the profile and the packet counts.
+
+- A hold asked for its read index after it had found news, which put a round trip between the voters on the payee's path. It now asks as it begins.
+- An edit carried whole pieces: about 900 bytes for a new payment of 110. A voter that has the earlier result sends only the new bytes.
+- A hold's first promise came after 250 ms, and each hold had a read index to itself. The promise now waits 2 s, and a crowd's holds ask together every 200 ms.
+
+`strandlab market --duration 20s --seed 1`, once after each step, with the voters, relays and 2,000 devices on four cores:
+
+| After | Load | Cores | kB for a commit | MB an hour | Payee: median; p99 |
+|---|--:|--:|--:|--:|---|
+| Nothing | 27 | 1.90 | 6.0 | 2.04 | 96; 321 ms |
+| Own rows | 71 | 1.32 | 6.2 | 2.10 | 57; 258 ms |
+| The early read index, with a profile running | 71 | 1.11 | 6.6 | 2.31 | 5; 530 ms |
+| New bytes only | 86 | 1.28 | 5.4 | 1.98 | 9; 241 ms |
+| Fewer promises and read indexes | 77 | 1.33 | 5.2 | 2.19 | 237; 4,838 ms |
+| The same, while other work shared the four cores | 149 | 0.55 | 4.1 | 1.99 | 177; 15,678 ms |
+
+In the last run 1,578 of 1,977 payments failed, and most wallets were late. To tell the build from the machine, three builds then ran side by side, with 500 members and 25 payments a second each, at a load of 153. No payment failed.
+
+| Build | Cores | kB for a commit | MB an hour | Payee: median; p99 |
+|---|--:|--:|--:|---|
+| Before | 0.77 | 7.7 | 2.50 | 240; 1,203 ms |
+| With new bytes only | 0.58 | 8.6 | 3.82 | 97; 2,056 ms |
+| With all | 0.59 | 5.6 | 1.94 | 32; 1,494 ms |
