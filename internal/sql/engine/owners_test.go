@@ -99,12 +99,13 @@ func TestAViewOfOwnRowsChangesOnlyWithARowThatItsReaderOwns(t *testing.T) {
 			shown[view] = read(view)
 			table := before.Inputs.Own[0]
 			named, differs := slices.Contains(rows, Owned{table, ann}) || slices.Contains(rows, Owned{table, Anyone}), !slices.Equal(before.Results, shown[view].Results)
-			if differs && !named {
+			switch {
+			case differs && !named:
 				was, _ := programs.DecodeResults(before.Results)
 				t.Fatalf("%s has changed %s from %v, and its owners are %v", sql, view, was, rows)
-			} else if differs {
+			case differs:
 				changed++
-			} else if !named {
+			case !named:
 				spared++
 			}
 		}
