@@ -111,8 +111,9 @@ Three smaller changes followed the profile and the packet counts.
 | New bytes only | 86 | 1.28 | 5.4 | 1.98 | 9; 241 ms |
 | Fewer promises and read indexes | 77 | 1.33 | 5.2 | 2.19 | 237; 4,838 ms |
 | The same, while other work shared the four cores | 149 | 0.55 | 4.1 | 1.99 | 177; 15,678 ms |
+| The same again, with the cores still shared | 262 | 1.02 | 4.7 | 1.93 | 18; 1,072 ms |
 
-In the last run 1,578 of 1,977 payments failed, and most wallets were late. To tell the build from the machine, three builds then ran side by side, with 500 members and 25 payments a second each, at a load of 153. No payment failed.
+**The p99 is missed, and no run had a quiet machine.** A voter that is short of time also uses less of it, so the cores may be understated. In the run at a load of 149, 1,578 of 1,977 payments failed, and most wallets were late. To tell the build from the machine, three builds then ran side by side, with 500 members and 25 payments a second each, at a load of 153. No payment failed.
 
 | Build | Cores | kB for a commit | MB an hour | Payee: median; p99 |
 |---|--:|--:|--:|---|
