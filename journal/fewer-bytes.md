@@ -39,6 +39,22 @@ These are counts on the virtual clock, which tests pin. The commits are one host
 | A busy feed's acknowledgement may wait 60 ms | Acknowledgements of 1,000 messages in 10 s | 334 | Under 180 |
 | One packet for each timeout, once a voter has been silent for 0.5 s | kB resent to a dead one in 10 s, at 100 entries a second | 401 | 89 |
 
+## In the lab
+
+**Scaled down,** on four cores of a machine that was several times overloaded: `payday --scale 0.01 --market-size 200 --load 6 --relays 3 --cap-mbit 12.8 --server-cores 0 --relay-cores 0 --warmup 14s --phase 15s --phases steady`. Three quarters of the payments are cold.
+The builds took turns. The new one, 6a33eb67, also has a day of other changes.
+
+| Seed | Relays' kB | Of which voters' frames | Packets | p50; p99, ms |
+|---|---|---|---|---|
+| 7 | 4.32 → 3.71 | 1.16 → 0.88 | 14.9 → 14.4 | 266; 417 → 258; 385 |
+| 6 | 4.28 → 3.98 | 1.20 → 0.84 | 14.8 → 14.7 | 254; 377 → **407; 1,044** |
+| 5, at `--load 8`, beside another scenario | 5.04 → 4.24 | 1.04 → 0.78 | 16.1 → 15.6 | 532; 3,374 → 477; **over 5,000**, with 1.6% unanswered |
+
+Lateness adds repeats, so the calm seed 7 is the one to go by. Three earlier runs of these changes gave 3.62 to 3.76 kB, against 4.22 to 4.32 in three without them. We take the slow runs for the machine's, whose devices were up to 2.3 s late, and have not proved that.
+The hosts' time varied from 3.0 to 5.5 ms, and shows nothing. **By arithmetic a slice would now take about 4.9 kB, which still misses the target of 4.** It was not run.
+
+`cold`, side by side with 200 samples, had a p99 of 178 → 180 ms on `broadband`, and 271 → 274 on `lte`, before news waited for a ride. In `gray`, with faults of only 15 s, a follower's and a relay's link left all payments answered within a second. The leader's left 96 to 97%, and 97% with the old build.
+
 ## Naming things once
 
 | Option | Bytes saved a commit | Why not, or why |
