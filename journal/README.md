@@ -201,6 +201,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Slices of the whole network, and their baseline](slices.md)
 - [Where the time goes at full size](where-the-time-goes-at-full-size.md)
 - [Full size, after the rebuild](full-size-after-the-rebuild.md)
+- [All of Payday, after the rebuild](payday-after-the-rebuild.md)
 - [Busy is not away](busy-voters.md)
 - [Letters](letters.md)
 - [Relays admit whole visits](admission.md)
