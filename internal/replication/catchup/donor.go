@@ -65,7 +65,7 @@ type visit struct {
 	ticket
 }
 
-// pin is a state held still for the visits that refer to it.
+// pin is a state held still for the visits that refer to it. It is parked, since it lasts long after most have ended.
 type pin struct {
 	snapshot    *store.Snapshot
 	since, used time.Time
@@ -205,7 +205,7 @@ func (d *Donor) forget(chosen func(visitor, *visit) bool) {
 	for strand, pins := range d.pins {
 		d.pins[strand] = slices.DeleteFunc(pins, func(p *pin) bool {
 			if !used[p] {
-				p.snapshot.Release()
+				p.snapshot.ReleaseParked()
 			}
 			return !used[p]
 		})
@@ -235,6 +235,7 @@ func (d *Donor) pinFor(strand ids.Strand, head *store.Snapshot, suits func(*stor
 		return nil
 	}
 	p := &pin{head.Retain(), now, now}
+	head.Park()
 	d.pins[strand] = append(d.pins[strand], p)
 	return p
 }

@@ -215,3 +215,22 @@ func TestADonorWithNoSpareTimeFinishesTransfersAndBeginsOnlyThoseThatAreAwaited(
 		}
 	})
 }
+
+// Recycled pages are poisoned in tests.
+func TestAPinKeepsOnlyItsOwnPagesFromBeingRecycled(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		donor := w.add().commit(1, 0)
+		lent := func() (*pages.Page, pages.Page) {
+			head := donor.pages.Head()
+			defer head.Release()
+			return head.Lend(0), *head.Lend(0)
+		}
+		pinned, pinnedWas := lent()
+		donor.ask(0, openRequest(0))
+		donor.commit(1, 1)
+		later, laterWas := lent()
+		if donor.commit(1, 1); donor.pins() != 1 || *pinned != pinnedWas || *later == laterWas {
+			t.Errorf("with %d pins, the pinned page is intact: %t; and a later one: %t", donor.pins(), *pinned == pinnedWas, *later == laterWas)
+		}
+	})
+}
