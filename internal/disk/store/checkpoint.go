@@ -122,7 +122,6 @@ func (p *Pages) rebase(s *Snapshot, saved recent, t *table) {
 	p.head.view.Store(next)
 	if p.unsaved && !s.Expired() {
 		s.view.Store(&view{table: t})
-		s.outlived = nil
 	}
 }
 

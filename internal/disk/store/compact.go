@@ -85,7 +85,6 @@ func (p *Pages) compactAll() {
 	}
 	freed := make([]*pages.Page, 0, 2*maxCompacted) // snapshots share most of their pages
 	for _, s := range append(slices.Clip(p.old), p.head) {
-		s.outlived = nil // those are among its pages, which are freed below
 		if v := s.view.Load(); v.recent.size > 0 {
 			s.view.Store(&view{table: v.table, compact: compactOf(v.recent)})
 			v.recent.root.each(func(_ uint32, page *pages.Page) {

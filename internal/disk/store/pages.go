@@ -179,7 +179,6 @@ func (p *Pages) limitMemory() {
 func (p *Pages) expireThrough(i int) {
 	for _, s := range p.old[:i+1] {
 		s.view.Store(nil)
-		s.outlived = nil
 	}
 	p.old, p.expired = slices.Delete(p.old, 0, i+1), p.expired+i+1
 }

@@ -12,7 +12,7 @@ import (
 // before its death is held.
 //
 // Some snapshots are held for minutes, and seldom read. Such a reference is parked. It keeps its own snapshot's
-// pages until it is released, and holds up no others. Whatever is in any doubt is left to the collector.
+// pages, and holds up no others. Whatever is in any doubt is left to the collector.
 
 // maxSuperseded bounds the pages that wait. A large write gains nothing from recycling.
 const maxSuperseded = 512
@@ -55,19 +55,12 @@ func (p *Pages) recycle() {
 	}
 	done := 0
 	for ; done < len(p.superseded) && p.superseded[done].died <= oldestRead; done++ {
-		p.dispose(p.superseded[done])
+		dead := p.superseded[done]
+		has := func(s *Snapshot) bool { return dead.born <= s.number && s.number < dead.died }
+		// The holder of an expired snapshot may be copying a page that it was lent just before.
+		if p.expired == 0 && !slices.ContainsFunc(p.old, has) {
+			pages.Recycle(dead.page)
+		}
 	}
 	p.superseded = slices.Delete(p.superseded, 0, done)
-}
-
-// dispose recycles a page that only its own snapshots can still read, or leaves it with one of them until that is released.
-func (p *Pages) dispose(dead supersededPage) {
-	i := slices.IndexFunc(p.old, func(s *Snapshot) bool { return dead.born <= s.number && s.number < dead.died })
-	switch {
-	case p.expired > 0: // the holder of such a snapshot may be copying a page that it was lent just before
-	case i < 0:
-		pages.Recycle(dead.page)
-	case len(p.old[i].outlived) < p.old[i].view.Load().recent.size: // so it keeps no more than it counts as
-		p.old[i].outlived = append(p.old[i].outlived, dead)
-	}
 }

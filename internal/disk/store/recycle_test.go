@@ -88,29 +88,3 @@ func TestPagesAreRecycledButNeverBeneathAReader(t *testing.T) {
 		t.Errorf("%d of %d pages were recycled, and %d snapshots expired", recycled, len(all), expired)
 	}
 }
-
-// A busy strand's feed always has a snapshot parked, from which it will leap.
-func TestPagesThatWaitedForParkedSnapshotsAreRecycled(t *testing.T) {
-	_, p := openStrand(t, vfs.NewMem())
-	write := func(n uint32, b byte) *pages.Page {
-		page := &pages.Page{b}
-		p.Advance(Mark{}, pages.Changes{Count: 2, Pages: map[uint32]*pages.Page{n: page}})
-		return page
-	}
-	park := func() *Snapshot {
-		s := p.Head()
-		s.Park()
-		return s
-	}
-	page, first := write(0, 1), park()
-	write(1, 2)
-	second := park()
-	write(0, 3)
-	p.Head().Release()
-	if first.ReleaseParked(); *page != (pages.Page{1}) {
-		t.Fatal("it was recycled while the second snapshot had it")
-	}
-	if second.ReleaseParked(); *page == (pages.Page{1}) {
-		t.Error("it was left to the collector")
-	}
-}

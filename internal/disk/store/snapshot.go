@@ -29,8 +29,6 @@ type Snapshot struct {
 	number uint64
 	// refs counts the references, parked ones included. owner.mu guards both.
 	refs, parked int
-	// outlived are superseded pages that wait for it. owner.mu guards them too.
-	outlived []supersededPage
 }
 
 // view is a checkpoint and the changes made since.
@@ -158,10 +156,6 @@ func (s *Snapshot) release() {
 		} else {
 			p.expired--
 		}
-		for _, dead := range s.outlived {
-			p.dispose(dead)
-		}
-		s.outlived = nil
 	}
 	p.recycle()
 	p.noteUse()
