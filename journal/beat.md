@@ -35,7 +35,7 @@ Two runs at a time had half of a quiet machine of 32 cores each, and the pairs t
 | **Reads 2 ms apart** | **1.86; 1.88; 1.96** | 117; 116; 117 | 229; 221; 216 |
 
 - **The profile-guided build gains nothing,** and took another six minutes of processor time to compile. We take it that inlining can't help code which waits for memory. Its profile had only about 15 s of samples.
-- **Huge pages** gain about 4%, as the heap grows into a range that was marked beforehand. That is too little for [the stalls that they have caused](host-cost.md#what-failed). We didn't count how many the kernel gave.
+- **Huge pages** (ea9a5169) gain about 4%, as the heap grows into a range that was marked beforehand. That is too little for [the stalls that they have caused](host-cost.md#what-failed). We didn't count how many the kernel gave.
 - **Spaced reads** take about a point of the cores off both sending and the scheduler. But most of the gain is in computing, so we take it to be warmer caches.
 
 That trial spaced every read of a host. What was kept does so only for 10 ms after two strands have written within 10 ms of each other.
@@ -49,6 +49,23 @@ Putting the loop's timers on the beat too made no difference in those runs, and 
 
 The loop kept one idle goroutine. A host of two cores has two running and some detached, so it kept starting new ones, whose stacks then grew to SQLite's depth. It now keeps eight, each for a second.
 In one profile of each, growing stacks and what follows a goroutine's end fell from 4.6% of a host's time to 2.0. The machine was busy, and the second run had the beat too.
+
+## A pin stopped its strand's recycling
+
+Under a high load, new pages were a third of all that a host allocated, though pages are meant to be recycled. A device that catches up leaves a pin on a snapshot, which long outlasts its transfer.
+That counted as a reader, so every later page of the strand went to the collector. A busy strand nearly always has such a pin. Pins are now parked, which also lets an idle strand's pages be compacted.
+
+This is what one host allocated in 15 s of `tallyfield --scale 0.004 --load 22 --relays 1`, which offered 8,130 payments. The profiles are sampled, each row but the first is one run, and the machine was too busy for times to mean anything.
+
+| MB | New pages | All |
+|---|--:|--:|
+| As it was | 123; 137 | 389; 396 |
+| A parked snapshot's own pages are recycled once it is released | 142 | 437 |
+| **Pins are parked** | **12** | **317** |
+| Both | 4 | 238 |
+
+The second row was our first guess, since a feed parks a snapshot for each leap. It saves only 8 MB of pages beside the third, so it was taken out again: a mistake in recycling would give wrong pages.
+The rest of the last two rows' difference is not in pages, and was not traced. At the usual load, with ten times the strands, new pages were only 6% of the bytes, so this is a gain for hosts near their ceiling.
 
 ## Weighed, and left
 
