@@ -64,7 +64,7 @@ This is what one host allocated in 15 s of `tallyfield --scale 0.004 --load 22 -
 | **Pins are parked** | **12** | **317** |
 | Both | 4 | 238 |
 
-The second row was our first guess, since a feed parks a snapshot for each leap. It saves only 8 MB of pages beside the third, so it was taken out again: a mistake in recycling would give wrong pages.
+The second row (941ca4e1) was our first guess, since a feed parks a snapshot for each leap. It saves only 8 MB of pages beside the third, so it was taken out again: a mistake in recycling would give wrong pages.
 The rest of the last two rows' difference is not in pages, and was not traced. At the usual load, with ten times the strands, new pages were only 6% of the bytes, so this is a gain for hosts near their ceiling.
 
 ## Weighed, and left
