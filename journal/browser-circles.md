@@ -32,6 +32,8 @@ The page's process, in MB of anonymous memory, 3 s after each device had joined,
 | 1 | 112 | 119 |
 | 5 | 323 | 131 |
 
+The aim for five was under 130. Collecting garbage four times as often, from the second device on, changed nothing.
+
 ## Left open
 
 - A device remembers a pool's later voters only in its own records, and each creation has a new device. So a browser trusts an old address as far as a new phone does.

@@ -807,3 +807,11 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | Test | Why | Verdict |
 |---|---|---|
 | `TestThinRelaysRecoverOnceAPeakHasPassed` has relays of 110 kB a second, not 125 | It had not failed. But 0.54 to 0.64 of its peak now paid in time, and at 0.7 it says that the peak is too light. Four runs gave 0.55 to 0.60. Its loads and limits are the same | PENDING |
+
+## Deleting a strand, and the wallet
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestNoRouteCallsAnOrdinaryEndInternal` | The new route `delete` begins last, as `leave` does, since it would end the other requests' work | PENDING |
+| `wallet.test.ts`, a wiped browser and a removed wallet | The admin now cuts the lost wallets off, and the test checks that. So one other device is left to remove, where there were two | PENDING |
+| `paying.test.ts`, a misread limit | The refusal is looked for in the dialog, which must stay with what was typed | PENDING |

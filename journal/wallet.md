@@ -12,3 +12,13 @@ Used as a member would, for more than a few minutes, the example failed in ways 
 | A decline was below a phone's screen | It was only in the list | It also floats above the page until it is dismissed |
 
 Only the chosen options were built. Each has a test in Chromium.
+
+## A second trial
+
+| Fault | Choice |
+|---|---|
+| An admin let a member back in, and the lost phone went on paying | **The lost wallets are removed first,** after a list of them. To leave that to the member would depend on their telling like devices apart, while a thief could remove theirs |
+| A founder removed her computer, which was shown as "Another wallet" | Rows have names, which `members()` gives, since no table has them. Removing the last admin's device with a copy is warned of |
+| With no network, a wipe went unnoticed, since the device could not start again to say so | The page keeps a mark in `localStorage`, which the wipe takes too |
+
+A page shows one circle, which its address names. Changing circle loads the page again, so no state can pass from one to another.

@@ -20,11 +20,12 @@ import (
 
 func main() {
 	out := flag.String("out", "", "write the wallet's files to this `folder`, for any web server, in place of starting the village")
+	pool := flag.String("pool", "", "with -out, let members start circles on the pool at this `address`, and return to them by a paper key")
 	push := flag.String("push-origin", "", "let the village notify payees through the push services at these `origins`, separated by spaces")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := run(ctx, *out, strings.Fields(*push))
+	err := run(ctx, *out, *pool, strings.Fields(*push))
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "tallyfield:", err)
@@ -32,10 +33,12 @@ func main() {
 	}
 }
 
-func run(ctx context.Context, out string, pushOrigins []string) error {
+func run(ctx context.Context, out, pool string, pushOrigins []string) error {
 	fmt.Fprintln(os.Stderr, "Building the wallet. The first time, that may take a minute.")
 	if out != "" {
-		return buildSite(ctx, out)
+		return buildSite(ctx, out, pool)
+	} else if pool != "" {
+		return errors.New("-pool goes with -out")
 	}
 	v, err := startVillage(ctx, pushOrigins...)
 	if err != nil {
@@ -48,7 +51,7 @@ func run(ctx context.Context, out string, pushOrigins []string) error {
 // A browser keeps each port's data apart, so one can stand for all the phones.
 func play(ctx context.Context, v *village) error {
 	site := filepath.Join(v.dir, "site")
-	if err := buildSite(ctx, site); err != nil {
+	if err := buildSite(ctx, site, ""); err != nil {
 		return err
 	}
 	for i, name := range append(villagers, "A newcomer") {

@@ -27,8 +27,8 @@ const serviceWorker = "offline.js"
 // Files are hashed in pieces of pieceBytes, since a browser hashes only what it holds in memory.
 const pieceBytes = 256 << 10
 
-// buildSite writes all that a web server needs to the folder out.
-func buildSite(ctx context.Context, out string) error {
+// buildSite writes all that a web server needs to the folder out. With no pool, the wallet only joins circles.
+func buildSite(ctx context.Context, out, pool string) error {
 	built, err := os.MkdirTemp("", "tallyfield")
 	if err != nil {
 		return err
@@ -38,6 +38,10 @@ func buildSite(ctx context.Context, out string) error {
 		return err
 	}
 	built = filepath.Join(built, "static")
+	settings, _ := json.Marshal(map[string]string{"pool": pool, "schema": string(schema), "can": memberCan}) // strings always encode
+	if err := os.WriteFile(filepath.Join(built, "circles.json"), settings, 0o644); err != nil {
+		return err
+	}
 	if err := bundle.Build(ctx, built, "examples/tallyfield/web/app.ts", "examples/tallyfield/web/offline.ts"); err != nil {
 		return err
 	}

@@ -4,7 +4,7 @@ import { Files } from './files.js'
 import { resultOf, type EventOf, type Operations, type RawResult } from './protocol.js'
 import { subscribeAnew } from './push.js'
 import { transact, type Transaction, type TransactionOptions } from './transaction.js'
-import type { CreateOptions, Invitation, InviteOptions, LinkDescription, Membership, Migration, RecoveryKey, Removal, Result, Statement, Value, Write } from './types.js'
+import type { CreateOptions, Invitation, InviteOptions, LinkDescription, Member, Membership, Migration, RecoveryKey, Removal, Result, Statement, Value, Write } from './types.js'
 
 export interface OpenOptions {
   /** A device belongs to one strand, so a site that uses several gives each a name. */
@@ -195,6 +195,9 @@ export class Device {
     const left = await this.#connection.call('remove', { who, revokeKeys })
     return typeof left === 'number' ? { recoveryKeys: [] } : left // an earlier release's worker gives a position, and leaves none
   }
+
+  /** Lists everyone who is or was a member, with their devices. A confined member gets only itself, the admins and the storage. */
+  members(options: Cancellable = {}): Promise<Member[]> { return this.#connection.call('members', {}, options) }
 
   /** Removes this device's member, with all its devices. The last admin can't. */
   async leave() {

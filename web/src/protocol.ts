@@ -1,6 +1,6 @@
 // What tabs and the worker say to one another. Tabs of different releases may meet, so these only ever gain fields.
 
-import type { Failure, Invitation, InviteOptions, LinkDescription, Membership, Migration, RecoveryKey, Removal, Result, Statement, Value, Write } from './types.js'
+import type { Failure, Invitation, InviteOptions, LinkDescription, Member, Membership, Migration, RecoveryKey, Removal, Result, Statement, Value, Write } from './types.js'
 
 export type RawResult = Omit<Result, 'rows' | 'values'> & { rows: Value[][] }
 
@@ -25,6 +25,7 @@ export interface Operations {
   offerKey: { args: object, result: null }
   findStrands: { args: { pool: string, key: string }, result: { strands: Found[], doubt?: Failure } }
   return: { args: Found & { key: string }, result: Membership }
+  members: { args: object, result: Member[] }
   leave: { args: object, result: null }
   delete: { args: object, result: null }
   grant: { args: { who: string, can: string }, result: number }

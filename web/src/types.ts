@@ -87,6 +87,11 @@ export interface Membership {
   hasKey: boolean
 }
 
+export interface Member { id: string, name: string, can: string, removed: boolean, devices: MemberDevice[] }
+
+/** Its name may be empty. A browser has `noCopy`, and `hasKey` says that a recovery key could replace it. */
+export interface MemberDevice { id: string, name: string, joined: Date, storage: boolean, host: boolean, noCopy: boolean, removed: boolean, hasKey: boolean }
+
 /** One of an application's numbered migrations, named as in `001_start.sql`. */
 export interface Migration { name: string, sql: string }
 

@@ -29,6 +29,21 @@ void test('the wallet', async village => {
     await ben.shows('#payments li:first-child', /Reloaded\s+You paid/)
   })
 
+  await village.test('says in plain words that it could not be fetched, and tries again', async t => {
+    const phone = await Phone.start(t)
+    await phone.context.route('**/strandline.wasm', route => route.abort())
+    const wallet = await Wallet.visit(phone, links.newcomer)
+    await wallet.shows('#waiting', /couldn’t be opened/)
+    await phone.context.unrouteAll()
+    await wallet.tap('Try again')
+    await wallet.page.locator('#join').waitFor()
+
+    await wallet.page.clock.setFixedTime(Date.now() + 2 * 24 * 3600_000)
+    await wallet.page.reload()
+    await wallet.page.locator('#paste').waitFor()
+    assert.deepEqual([await wallet.page.locator('#join').isVisible(), await wallet.page.locator('#toast').textContent()], [false, 'This link has expired. Ask for a new one.'])
+  })
+
   await village.test('lets no double tap make two invitations, or answer a dialog', async () => {
     await intercept(ada, 'invite', false)
     const atOpening = await ada.page.evaluate(() => new Promise(resolve => {

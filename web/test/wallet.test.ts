@@ -143,17 +143,19 @@ void test('the village', async village => {
 
     await ada.tap('Limit 1B')
     await ada.tap('They have lost their wallet')
-    await wipeAndOpen(await ada.takeLink())
+    await ada.shows('#question', /Wallet on Linux, added/)
+    await ada.tap('Cut them off')
+    const link = await ada.takeLink()
+    await dara.shows('#spendable', /removed from the circle/)
+    await wipeAndOpen(link)
   })
 
   await village.test('a removed wallet says so, and can start again', async t => {
     await dara.tap('Make a spare link')
     const next = await Wallet.joined(t, await dara.takeLink()), others = next.page.locator('#devices li button')
-    for (const left of [1, 0]) {
-      await others.first().tap()
-      await next.page.locator('#question [value=yes]').tap()
-      await eventually(() => others.count(), left)
-    }
+    await others.tap()
+    await next.page.locator('#question [value=yes]').tap()
+    await eventually(() => others.count(), 0)
     await dara.shows('#spendable', /removed from the circle/)
     await dara.tap('Start again with a new link')
     await dara.page.getByText('Join a circle').waitFor()

@@ -61,8 +61,9 @@ var deviceOperations = map[string]func(*light.Device, call) (any, error){
 	"rename": func(d *light.Device, c call) (any, error) {
 		return d.Change(c.ctx, c.key(), roster.Rename(textIn(c.args, "who"), textIn(c.args, "name")))
 	},
-	"leave":  func(d *light.Device, c call) (any, error) { return nil, d.Leave(c.ctx, c.key()) },
-	"delete": func(d *light.Device, c call) (any, error) { return nil, d.Delete(c.ctx) },
+	"leave":   func(d *light.Device, c call) (any, error) { return nil, d.Leave(c.ctx, c.key()) },
+	"delete":  func(d *light.Device, c call) (any, error) { return nil, d.Delete(c.ctx) },
+	"members": members,
 	"grant": func(d *light.Device, c call) (any, error) {
 		can, err := caps.ParseInput(textIn(c.args, "can"))
 		if err != nil {
@@ -164,6 +165,23 @@ func run(d *light.Device, c call) (any, error) {
 		}
 	}
 	return resultsTo(reply), err
+}
+
+func members(d *light.Device, c call) (any, error) {
+	r, err := d.Roster(c.ctx)
+	if err != nil {
+		return nil, err
+	}
+	devices := map[string][]any{}
+	for v := range r.Devices.All() {
+		devices[v.Member] = append(devices[v.Member], object{
+			"id": v.ID.String(), "name": v.Name, "joined": timeTo(v.Joined), "storage": v.Storage, "host": v.Host, "noCopy": v.NoCopy,
+			"removed": v.Removed, "hasKey": len(v.OpenKeys()) > 0,
+		})
+	}
+	return listTo(slices.Collect(r.Members.All()), func(m roster.Member) object {
+		return object{"id": m.ID, "name": m.Name, "can": m.Caps.String(), "removed": m.Removed, "devices": devices[m.ID]}
+	}), nil
 }
 
 func filesIn(args js.Value) []migration.File {

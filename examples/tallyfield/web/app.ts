@@ -3,6 +3,8 @@
 import { open, StrandlineError, type Device, type Statement, type Write } from 'strandline'
 import { offerAlerts } from './alerts.js'
 import { parseAmount } from './amount.js'
+import { circle, followLink, goTo, nameThisBrowser, offerCircles } from './circles.js'
+import { letBackIn, removeDevice } from './devices.js'
 import { $, setText } from './dom.js'
 import { agreed, ask, complain, onSubmit, showLink, toast, wordsFor } from './forms.js'
 import { ledgerQuery, pay, say, setCredit, type Ledger, type List } from './ledger.js'
@@ -10,10 +12,10 @@ import { forgetAll, remember, showLost } from './lost.js'
 import { keepWhile, takeUnqueued } from './unqueued.js'
 import { describe, draw, unconfirmedPayments, type Actions, type State } from './view.js'
 import { dropLink, triedLink, welcome } from './welcome.js'
-import { showWiped } from './wiped.js'
+import { noteJoined, showWiped, wasWiped } from './wiped.js'
 
 let device: Device, joined = false
-const blank = (): State => ({ position: 0, outbox: [], link: 'connecting', removed: false, persistent: false, turned: { payments: [], messages: [] } })
+const blank = (): State => ({ position: 0, outbox: [], link: 'connecting', removed: false, persistent: false, devices: [], turned: { payments: [], messages: [] } })
 let state = blank()
 
 function update() {
@@ -33,6 +35,17 @@ function update() {
   $('#wallet').hidden = false
 }
 
+let devicesAsked = ''
+
+/** Devices' names are in no table, so they are asked for when the list changes. */
+async function learnDevices({ me, devices }: Ledger) {
+  const listed = JSON.stringify(devices)
+  if (listed === devicesAsked) return
+  devicesAsked = listed
+  state.devices = devices.length ? (await device.members()).find(({ id }) => id === me)?.devices ?? [] : []
+  update()
+}
+
 let stopWatching: (() => void) | undefined, stopWatchingOutbox: typeof stopWatching
 
 /** Watches the pages that the member has turned to. Only the newest are kept for when there is no network. */
@@ -45,6 +58,7 @@ function watchLedger() {
     state.position = position
     state.link = !stale ? 'fresh' : troubled ? 'offline' : 'connecting'
     refuseLink()
+    if (!stale) learnDevices(state.ledger).catch(() => devicesAsked = '')
     update()
   }, {
     keep: payments ?? messages ? undefined : 'ledger',
@@ -53,7 +67,7 @@ function watchLedger() {
       if (trouble) lose('The circle can’t be reached. The wallet keeps trying.')
     },
     onError(error) {
-      if (error.code === 'not_found') return startOver()
+      if (error.code === 'not_found' || wasWiped()) return startOver()
       state.removed = error.code === 'removed'
       lose(wordsFor(error))
       if (!state.removed) setTimeout(watchLedger, 5000)
@@ -86,7 +100,7 @@ function watchOutbox() {
   stopWatchingOutbox = device.watchOutbox(writes => {
     state.outbox = writes
     update()
-  }, { onError: ({ code }) => code === 'not_found' ? startOver() : setTimeout(watchOutbox, 5000) })
+  }, { onError: ({ code }) => code === 'not_found' || wasWiped() ? startOver() : setTimeout(watchOutbox, 5000) })
 }
 
 const queue = (key: string, statement: Statement, acceptEviction: boolean) => keepWhile(key, statement, () => device.queue([statement], { key, acceptEviction }))
@@ -114,21 +128,28 @@ const actions: Actions = {
   async manage(member) {
     const credit = $<HTMLInputElement>('#credit input')
     credit.value = String(member.credit)
+    let limit = 0
+    setText('#credit [role=alert]', '')
+    $('#credit form').onsubmit = event => {
+      try {
+        if ((event.submitter as HTMLButtonElement).value === 'save') limit = parseAmount(credit.value, 0)
+      } catch (error) {
+        event.preventDefault() // which keeps the dialog, and what was typed
+        setText('#credit [role=alert]', wordsFor(error))
+      }
+    }
     const choice = await ask('#credit', `${member.name}’s credit limit`)
-    if (choice === 'save') await device.run(setCredit(member.id, parseAmount(credit.value, 0)))
-    if (choice !== 'lost') return
-    const { link } = await device.invite({ for: member.id })
-    await showLink(`A way back for ${member.name}`, 'Whoever opens this link within a day can spend their balance. Make sure that it is them.', link)
+    if (choice === 'save') await device.run(setCredit(member.id, limit))
+    if (choice === 'lost') await letBackIn(device, member)
   },
-  async removeDevice(id) {
-    if (await agreed('Remove that device?', 'It will no longer see the ledger or pay, and any link that it made will stop working.', 'Remove')) await device.remove(id)
-  },
+  removeDevice: id => removeDevice(device, id),
   older(list, seq) {
     if (state.turned[list].at(-1) !== seq) state.turned[list].push(seq) // a second tap may beat the new page
     watchLedger()
   },
   newer(list) {
     state.turned[list].pop()
+    if (state.link === 'offline') state.turned = blank().turned // only the newest are kept
     watchLedger()
   },
 }
@@ -147,23 +168,37 @@ async function makeSpare() {
 /** Only a fresh ledger shows that the device hasn't been removed, in which case the link is its way back. */
 function refuseLink() {
   if (!location.hash || state.link !== 'fresh') return
-  if (!triedLink()) toast('This browser is in a circle already, so the link has not been used.')
-  dropLink()
+  followLink(device).then(isForAnother => {
+    if (!isForAnother && !triedLink()) toast('This wallet is in that circle already, so it has no use for the link.')
+    if (!isForAnother) dropLink()
+  }, dropLink)
 }
 
-const halt = (error: unknown) => setText('#waiting', wordsFor(error))
+function halt(error: unknown) {
+  console.warn(error)
+  const isPassing = !(error instanceof StrandlineError) || error.code === 'internal'
+  setText('#waiting', isPassing ? 'The wallet couldn’t be opened. Check your connection, and try again.' : wordsFor(error))
+  $('#waiting').hidden = $('#retry').hidden = false
+}
 
 async function start() {
-  device ??= open()
+  device ??= open({ name: circle })
   const membership = await device.membership()
   // Only now, or it would download the program a second time. A private window may refuse.
   navigator.serviceWorker?.register('offline.js').catch(console.warn)
   for (const { key, statement } of takeUnqueued()) if (membership) queue(key, statement, true).catch(complain)
+  const circles = offerCircles()
+  circles.catch(console.warn)
   if (!membership) {
+    const [first] = await circles
+    if (first && !location.hash && !location.search) return goTo(first.name)
     await welcome(device)
+    void nameThisBrowser(device)
+    offerCircles().catch(console.warn)
     void device.persist()
   }
   joined = true
+  noteJoined()
   state.removed = !!membership?.removed
   state.persistent = await navigator.storage.persisted()
   onhashchange = refuseLink
@@ -175,6 +210,8 @@ async function start() {
 onSubmit('#pay', (field, id) => write('payments', id, pay(id, field('member'), parseAmount(field('amount'), 1), field('text'))))
 onSubmit('#say', (field, id) => write('messages', id, say(id, field('text'))))
 onSubmit('#spare', makeSpare)
+onSubmit('#rename', field => device.nameDevice(field('name')).then(() => toast('Your other devices will show this one by that name.')))
+$('#retry').onclick = () => location.reload()
 onSubmit('#leave', () => device.erase().then(forgetAll).then(() => location.reload()))
 $('#pay').addEventListener('input', () => device.expect())
 let inviting: Promise<unknown> | undefined // a double tap makes one invitation

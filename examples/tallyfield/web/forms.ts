@@ -19,7 +19,8 @@ const wordings: Partial<Record<Code, string>> = {
   invite_expired: 'This link has expired. Ask for a new one.',
 }
 
-export const wordsFor = (error: unknown) => error instanceof StrandlineError && wordings[error.code] || (error instanceof Error ? error.message : String(error))
+export const wordsFor = (error: unknown) => error instanceof StrandlineError && wordings[error.code] ||
+  (error instanceof Error ? error.message : String(error)).replace(/\bstrand\b/g, 'circle').replace(/^./, first => first.toUpperCase())
 export const complain = (error: unknown) => toast(wordsFor(error))
 
 /**
@@ -28,7 +29,9 @@ export const complain = (error: unknown) => toast(wordsFor(error))
  */
 export function onSubmit(selector: string, send: (field: (name: string) => string, id: string) => Promise<unknown>) {
   const form = $<HTMLFormElement>(selector)
-  let id = crypto.randomUUID(), sent = ''
+  let id = crypto.randomUUID(), sent = '', emptiedAt = -Infinity
+  // A second tap that comes just after the form was emptied is not a mistake worth pointing out.
+  form.addEventListener('invalid', event => performance.now() - emptiedAt < 1000 && event.preventDefault(), true)
   form.oninput = () => id = crypto.randomUUID()
   form.onsubmit = async event => {
     event.preventDefault()
@@ -44,6 +47,7 @@ export function onSubmit(selector: string, send: (field: (name: string) => strin
       if (done !== false && id === sent) { // or the member has begun another
         for (const input of form.querySelectorAll<HTMLInputElement>('input, textarea')) input.value = '' // reset() would change the payee too
         id = crypto.randomUUID()
+        emptiedAt = performance.now()
       }
     } catch (error) {
       complain(error)

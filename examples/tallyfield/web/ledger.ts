@@ -39,10 +39,10 @@ export const ledgerQuery = (paymentsBefore = Infinity, messagesBefore = Infinity
     FROM (SELECT * FROM messages WHERE seq < ${messagesBefore} ORDER BY seq DESC LIMIT ${pageSize + 1}))),
   'devices', json((
     SELECT json_group_array(json_object('id', id, 'storage', storage, 'at', joined_at))
-    FROM strand_devices WHERE member = strand_member() AND id <> strand_device() AND removed_at IS NULL)),
+    FROM (SELECT * FROM strand_devices WHERE member = strand_member() AND id <> strand_device() AND removed_at IS NULL ORDER BY joined_at, id))),
   'spares', json((
     SELECT json_group_array(json_object('id', id, 'expires', expires_at))
-    FROM strand_invitations WHERE kind = 'device' AND member = strand_member() AND issuer = member AND state = 'open'))) AS ledger`
+    FROM strand_invitations WHERE kind = 'device' AND member = strand_member() AND issuer = member AND state = 'open' AND can NOT LIKE '%storage%'))) AS ledger`
 
 // These name their columns, since they may wait in the outbox until after a view has gained another.
 export const pay = (id: string, payee: string, amount: number, memo: string): Statement =>

@@ -1,9 +1,10 @@
 // A recovery can lose a payment that the wallet has long dismissed. The outbox then lists it again, but without its statement.
 
 import type { Write } from 'strandline'
+import { circle } from './circles.js'
 import { $, h } from './dom.js'
 
-const name = 'dismissed'
+const name = circle === 'default' ? 'dismissed' : `dismissed ${circle}`
 /** As many as the outbox lists again one by one. */
 const kept = 256
 

@@ -1,8 +1,9 @@
 // Until the outbox has a write, only this tab knows of it, and that can take seconds while another tab is stalled.
 
 import type { Statement } from 'strandline'
+import { circle } from './circles.js'
 
-const prefix = 'unqueued '
+const prefix = circle === 'default' ? 'unqueued ' : `unqueued:${encodeURIComponent(circle)} `
 const names = () => Object.keys(sessionStorage).filter(name => name.startsWith(prefix))
 
 /** Keeps a write over a reload, until queue has ended. */

@@ -1,6 +1,7 @@
 // Drawing the wallet. Other members wrote the names, memos and messages here, so they only ever become text nodes.
 
-import type { Failure, Write } from 'strandline'
+import type { Failure, MemberDevice, Write } from 'strandline'
+import { labelOf } from './devices.js'
 import { $, h, isolated, setRows, setText } from './dom.js'
 import { complain } from './forms.js'
 import { pageSize, unsettled, type Ledger, type List, type Member, type Message, type Payment, type Unsettled } from './ledger.js'
@@ -13,6 +14,8 @@ export interface State {
   removed: boolean
   /** The browser has promised to keep the outbox. */
   persistent: boolean
+  /** What is known of the member's devices beyond the ledger. */
+  devices: MemberDevice[]
   /** For each list, the seq below which each of the pages that the member has turned to begins. */
   turned: Record<List, number[]>
 }
@@ -102,7 +105,7 @@ export function draw(state: State, ledger: Ledger, actions: Actions) {
   drawDecline(payments, member, actions)
   drawPayees(members.filter(m => !m.removed && m !== me))
   drawMembers(members, me, can('admin'), actions)
-  drawDevices(ledger, me, actions)
+  drawDevices(ledger, state.devices, me, actions)
 
   function waitingRow(write: Write, who: Member, title: string, to = '', amount?: Node) {
     const detail = write.reason ? [`${endingOf(write).replace(/^./, c => c.toUpperCase())}: ${explain(write.reason)} · `, button('plain', 'Dismiss', () => actions.dismiss(write.id))] : [progressOf(write, state)]
@@ -141,13 +144,13 @@ function drawMembers(members: Member[], me: Member, admin: boolean, actions: Act
   }))
 }
 
-function drawDevices({ devices, spares }: Ledger, me: Member, actions: Actions) {
+function drawDevices({ devices, spares }: Ledger, known: MemberDevice[], me: Member, actions: Actions) {
   const until = Math.max(...spares.map(spare => spare.expires))
   setText('#spare p', until * 1000 > Date.now()
     ? `You have a spare link, which lasts until ${when(until)}. A new one replaces it.`
     : 'If this browser is wiped or lost, a spare link gets you back in. Without one, you will need an admin’s help.')
   setRows($('#devices ul'), devices.map(({ id, storage, at }) => row(
-    `device-${id}`, me, storage ? 'A computer that keeps the ledger' : 'Another wallet', [`Added ${when(at)}`],
+    `device-${id}`, me, labelOf({ ...known.find(d => d.id === id), storage: !!storage }), [`Added ${when(at)}`],
     storage ? '' : button('outline', 'Remove', () => actions.removeDevice(id)),
   )))
 }

@@ -110,3 +110,9 @@ func (d *Device) Delete(ctx context.Context) error { return d.contact.Delete(ctx
 
 // Deleted reports whether the device knows that an admin has deleted its strand.
 func (d *Device) Deleted() bool { return d.strand.Deleted() }
+
+// Roster returns the members, fresh. A confined one gets only itself, the admins and the storage.
+func (d *Device) Roster(ctx context.Context) (*roster.Roster, error) {
+	r, _, err := d.contact.Remote.AskOutline(ctx, !d.Confined())
+	return r, err
+}
