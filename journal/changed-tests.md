@@ -798,9 +798,9 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 
 | Test | Why | Verdict |
 |---|---|---|
-| `TestAFullOrHungDiskHoldsUpARollCallOnlyUntilTheCallerHasANewSeat` became `…OnlyUntilMostHaveAnswered`. It demands the old seat and a claim on it, where it demanded a new seat. The time and the commit are the same | The proof has changed on purpose | PENDING |
-| `TestVouchingTakesBackASeatThatWasAboutToBeReplaced` and `TestVouchingBringsBackAVoterThatIsBetweenTwoSeats` lose the calls that have a fence. In `TestOldVotersThatHaveOnlyTakenNewSeatsAreNotFrozen` the folder is a copy | Each is about a new seat, which a plain reboot among five no longer takes. They demand the same | PENDING |
-| The model of reboots has room for five devices, and eight more searches | The earlier searches have the same bounds | PENDING |
+| `TestAFullOrHungDiskHoldsUpARollCallOnlyUntilTheCallerHasANewSeat` became `…OnlyUntilMostHaveAnswered`. It demands the old seat and a claim on it, where it demanded a new seat. The time and the commit are the same | The proof has changed on purpose | [Reverted](restarts.md#what-a-second-reader-broke-in-it), and as it was before |
+| `TestVouchingTakesBackASeatThatWasAboutToBeReplaced` and `TestVouchingBringsBackAVoterThatIsBetweenTwoSeats` lose the calls that have a fence. In `TestOldVotersThatHaveOnlyTakenNewSeatsAreNotFrozen` the folder is a copy | Each is about a new seat, which a plain reboot among five no longer takes. They demand the same | [Reverted](restarts.md#what-a-second-reader-broke-in-it), and as it was before |
+| The model of reboots has room for five devices, and eight more searches | The earlier searches have the same bounds | [Reverted](restarts.md#what-a-second-reader-broke-in-it), and as it was before |
 
 ### Full links
 

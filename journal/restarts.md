@@ -130,7 +130,7 @@ One case that was caught by luck now passes: a snapshot of a machine's memory, t
 No rule can end only the harmless wait. In one run the host was off since before the move. In another it went on after the move, committed with the absent voter over a direct path, and was put back to the same disk. The host, the voter that runs and the new relay hold the same bytes in both.
 A reader refuted that as a proof. The harmful run trusts an old disk, which the manual already excludes. And a missing mark could count only at a relay where the disk has filed before, which keeps that test. It would let a trusted disk pass that went back to before a move, if the new relay had lost its mark, and [has since been built](bugs/trusted-disk-waits-after-relay-move.md).
 
-**A second of five dies while a rebooted one changes its seat.** One voter is away, and the old seat has been removed, so two of four are left. `vouch` has no seat to return to. That lasts about two round trips for each such reboot, and the strand goes on when the absent voters return, or by `recover`. Swapping both seats in one step would end it, but needs joint consensus, in the councils' signatures too: with single steps, a clone on the old seat and two voters are a majority beside the new seat and the other two. That has not been built, but [most reboots now keep their seat](#a-roll-call-of-most). `TestVouchingBringsBackAVoterThatIsBetweenTwoSeats` is expected to fail.
+**A second of five dies while a rebooted one changes its seat.** One voter is away, and the old seat has been removed, so two of four are left. `vouch` has no seat to return to. That lasts about two round trips for each such reboot, and the strand goes on when the absent voters return, or by `recover`. Swapping both seats in one step would end it, but needs joint consensus, in the councils' signatures too: with single steps, a clone on the old seat and two voters are a majority beside the new seat and the other two. That has not been built, and [keeping the old seat](#a-roll-call-of-most) was reverted. `TestVouchingBringsBackAVoterThatIsBetweenTwoSeats` is expected to fail.
 
 ### A reader's verdict on five voters
 
@@ -157,6 +157,8 @@ Both change how votes are counted, where each earlier change has [lost a commit]
 
 ### A roll call of most
 
+**This was built in ce928e8a, and reverted, since [it can fork a strand](#what-a-second-reader-broke-in-it).**
+
 Among five, three *steady* voters, which run on proof, meet every majority. So their logs hold every commit, and the rebooted one can take its own seat back. It then never stands between two.
 What is in the way is the absent voter, which may hold an acknowledgement or a vote that the caller has forgotten.
 
@@ -166,7 +168,7 @@ What is in the way is the absent voter, which may hold an acknowledgement or a v
 | The three refuse votes to a candidate that lacks their claims | A laggard keeps claims that others have dropped, and could refuse every candidate. It does nothing for acknowledgements |
 | Count a pending promotion, as the Raft thesis does, so that the new seat votes sooner | The promotion needs three signatures of four first, which is what the second death prevents |
 | Wait in doubt, as fewer than five do | `vouch` would always work, but the strand would have no slack for as long as the first is away |
-| **The three pass a fence: they raise their terms far ahead, and only then read their logs** | Chosen. To the absent voter that is plain Raft |
+| **The three pass a fence: they raise their terms far ahead, and only then read their logs** | Tried. To the absent voter that is plain Raft |
 
 The model was given five voters first. These are its states, in searches of one entry, with no change of voters:
 
@@ -186,6 +188,21 @@ Two more rules rest on argument alone. A fence that reaches only some voters lea
 
 **It costs an election** in each such strand, where a new seat paused writes for two commits. With one disk of five full or hung, the rebooted voter votes after 5.2 s on the virtual clock, nearly all of it the wait for that disk's answer.
 A disk that has gone back may repeat the number of a claim which only the absent voter saved. That voter then ignores the seat until its next claim, which costs slack and no commit.
+
+### What a second reader broke in it
+
+The reader, a model, found no fault in the fence while the voters stay the same. But the rest of the design assumes that **every voter has saved a claim**, and here the absent one hasn't. Only voters' messages carry claims, and copies and feeds don't.
+
+1. A is away. A clone of B takes B's seat from C, D and E, while the original is cut off.
+2. An admin unseats D and E, which leaves A, B and C.
+3. A gets those changes by copying from C, and no Raft message.
+4. A and the original, neither of which knows of the claim, elect a leader. So do the clone and C.
+
+On real nodes a fresh read on A then missed an acknowledged commit. That takes one clone and no rollback. The rule against pending changes is no help, since these come afterwards, and the model had none among five. With a new seat, the same copy tells A that the original's is gone. `TestAVoterThatMissesARollCallMakesNoMajorityWithTheOriginalOfAClone` fails on ce928e8a.
+
+Reading found a second gap, which a first try did not reproduce: two clones that call at once may each count the other's original as steady.
+
+A repair would put claims in the log, so that no change of voters can be learned without them, or have the caller take a new seat before any such change. Either needs a model with changes among five. The gain was two round trips in which `vouch` can't help, and only where all three run this release, so it was not tried.
 
 ### Half of four can commit
 

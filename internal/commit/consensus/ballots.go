@@ -58,9 +58,6 @@ func answerTo(request raftpb.MessageType) raftpb.MessageType {
 
 // answerCandidate gives one vote in a term, and only to a log that is as good as this member's. A pre-vote binds it to nothing.
 func (g *Group) answerCandidate(m rpc) {
-	if g.isFarAhead(m) {
-		panic("consensus: a candidate would be backed for a term that a fence may not reach")
-	}
 	free := m.term > g.term || g.vote == m.from || g.vote == none && g.leader == none
 	answer := g.rpcTo(m.from, answerTo(m.kind))
 	if answer.reject = !free || m.at.Before(g.end()); !answer.reject {

@@ -24,21 +24,6 @@ func Abstain(log ClosedLog, term uint64) error {
 	return log.Sync()
 }
 
-// FenceGap is what a fence adds to a term. No candidate is ever much over half as many terms ahead of most voters.
-const FenceGap = 1024
-
-// Fence takes this member that far beyond its own term and the given one, and so past any in which it could yet be asked to complete a majority.
-// It reports false if the group has halted. The term is durable once the log has been synced.
-func (g *Group) Fence(from uint64) bool {
-	return g.do(func() { g.follow(max(g.term, from)+FenceGap, none) })
-}
-
-// isFarAhead reports whether a pre-vote comes from beyond a fence that has missed this member, which must pass that first.
-// Otherwise a candidate could gather votes in a term that the next fence doesn't reach.
-func (g *Group) isFarAhead(m rpc) bool {
-	return m.kind == raftpb.MsgPreVote && m.term > g.term+FenceGap/2
-}
-
 // belowFloor reports whether a message asks for a vote for a log that may lack commits. See [Options.Floor].
 func (g *Group) belowFloor(m rpc) bool {
 	asksForVote := m.kind == raftpb.MsgPreVote || m.kind == raftpb.MsgVote

@@ -79,8 +79,6 @@ func (g *Group) obey(m rpc, entries []*raftpb.Entry) {
 		return
 	case fromLeader:
 		g.follow(m.term, m.from)
-	case g.isFarAhead(m):
-		g.follow(m.term-1, none)
 	case m.kind == raftpb.MsgPreVote, m.kind == raftpb.MsgPreVoteResp && !m.reject: // these name a term that has not begun
 	case m.term > g.term:
 		g.follow(m.term, none)

@@ -66,7 +66,6 @@ func TestOldVotersThatHaveOnlyTakenNewSeatsAreNotFrozen(t *testing.T) {
 		before := voters[0].strand().Status().Position
 		voters[4].crash()
 		voters[3].crash()
-		voters[3].copyFolder()
 		voters[3].start()
 		c.eventually("a new seat", func() bool {
 			_, _ = voters[0].count(strand.Fresh)

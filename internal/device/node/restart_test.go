@@ -150,7 +150,7 @@ func TestAVoterThatHasDeletedTheStrandHoldsUpNoRollCall(t *testing.T) {
 	})
 }
 
-func TestAFullOrHungDiskHoldsUpARollCallOnlyUntilMostHaveAnswered(t *testing.T) {
+func TestAFullOrHungDiskHoldsUpARollCallOnlyUntilTheCallerHasANewSeat(t *testing.T) {
 	for name, breakable := range map[string]func(*device) *atomic.Bool{
 		"full": (*device).fillable,
 		"hung": func(d *device) *atomic.Bool {
@@ -173,8 +173,8 @@ func TestAFullOrHungDiskHoldsUpARollCallOnlyUntilMostHaveAnswered(t *testing.T) 
 				began := time.Now()
 				c.awaitVoters(5, rebooted)
 				t.Log("it voted after", time.Since(began))
-				if time.Since(began) > 15*time.Second || rebooted.seatID() != seat || !writer.hasClaimOn(seat) {
-					t.Error("that is too long, or it has not claimed its old seat")
+				if time.Since(began) > 15*time.Second || rebooted.seatID() == seat {
+					t.Error("that is too long, or its seat is the old one")
 				}
 				c.devices[0].crash() // so that each commit needs it
 				writer.commitsWithin(time.Minute)

@@ -163,7 +163,6 @@ func TestVouchingTakesBackASeatThatWasAboutToBeReplaced(t *testing.T) {
 		rebooted.start()
 		time.Sleep(time.Minute)
 		seat := rebooted.strand().Membership().GetSeat()
-		c.loseFences()
 		c.devices[4].crash()
 		rebooted.crash()
 		rebooted.start()
@@ -187,7 +186,6 @@ func TestVouchingTakesBackASeatThatWasAboutToBeReplaced(t *testing.T) {
 func TestVouchingBringsBackAVoterThatIsBetweenTwoSeats(t *testing.T) {
 	run(t, 5, 0, func(c *cluster) {
 		leader, rebooted := c.leader(), c.devices[2]
-		c.loseFences()
 		c.devices[4].crash()
 		rebooted.crash()
 		rebooted.start()

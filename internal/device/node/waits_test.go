@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/commit/consensus"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/strands/strand"
@@ -83,79 +82,6 @@ func TestTwoRunningCopiesOfAPhoneBothGetTheirAnswers(t *testing.T) {
 	})
 }
 
-func (d *device) hasClaimOn(seat uint64) bool {
-	return wire.Claims(d.strand().Membership().GetClaims()).On(seat) != nil
-}
-
-// loseFences leaves a rebooted voter only a new seat to ask for, as voters of an earlier release do.
-func (c *cluster) loseFences() {
-	c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
-		e := new(wire.Envelope)
-		return oneWay, wire.Unmarshal(message, e) == nil && e.GetCall().GetFence() != 0
-	})
-}
-
-func TestOneOfFiveThatRebootsWhileAnotherIsAwayNeverLacksASeat(t *testing.T) {
-	for delays := range 10 {
-		t.Run(fmt.Sprint("a second dies ", delays, " message delays after the claim"), func(t *testing.T) {
-			run(t, 5, 0, func(c *cluster) {
-				writer, rebooted := c.devices[1], c.devices[2]
-				seat, councils := rebooted.seatID(), len(writer.strand().Councils())
-				c.devices[4].crash()
-				rebooted.crash()
-				rebooted.start()
-				for began := time.Now(); !rebooted.hasClaimOn(seat) && len(writer.strand().Councils()) == councils; time.Sleep(oneWay / 2) {
-					if time.Since(began) > time.Minute {
-						c.Fatal("it has made no claim")
-					}
-				}
-				time.Sleep(time.Duration(delays) * oneWay)
-				c.devices[3*(delays%2)].crash() // the leader, or a follower
-				time.Sleep(30 * time.Second)
-				vouched, err := rebooted.strand().Vouch(c.Context())
-				if c.must(err); vouched && delays >= 8 {
-					c.Error("three had answered, and it still needed its operator")
-				}
-				writer.commitsWithin(time.Minute)
-			})
-		})
-	}
-}
-
-func TestOneOfFiveThatHasGoneBackGetsItsCommitsFromThreeOthersBeyondAFence(t *testing.T) {
-	run(t, 5, 0, func(c *cluster) {
-		absent, restored, holder, laggards := c.devices[0], c.devices[1], c.devices[2], c.devices[3:]
-		time.Sleep(time.Minute)
-		old, seat := restored.snapshot(), restored.seatID()
-		c.isolate(laggards...)
-		absent.commitsWithin(time.Minute)
-		absent.killProcess()
-		holder.killProcess() // with its memory of the lost stamps
-		restored.crash()
-		restored.fs = old
-		c.net.SetFate(healthy)
-		restored.start()
-		time.Sleep(time.Minute)
-		laggards[0].wantNoQuorum()
-
-		var term atomic.Uint64
-		c.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
-			e, answer := new(wire.Envelope), new(wire.Attendance)
-			if from == laggards[0].id && wire.Unmarshal(message, e) == nil && wire.Unmarshal(e.GetReply().GetBody(), answer) == nil && answer.GetSteady() {
-				term.Store(answer.GetTerm())
-			}
-			return oneWay, false
-		})
-		holder.start()
-		c.awaitVoters(5, restored)
-		if restored.seatID() == seat && term.Load() < consensus.FenceGap {
-			c.Error("it has its seat back, though a voter answered in term", term.Load())
-		}
-		holder.killProcess()
-		laggards[0].awaitFresh(1)
-	})
-}
-
 // Two of four commit a removal that the others never got, and then a write. The three that run later have no trace of either.
 func TestOneOfFourThatRebootsMayHoldACommitWithTheAbsentOneAlone(t *testing.T) {
 	run(t, 4, 0, func(c *cluster) {
@@ -188,5 +114,40 @@ func TestOneOfFourThatRebootsMayHoldACommitWithTheAbsentOneAlone(t *testing.T) {
 		laggard.wantNoQuorum()
 		absent.start()
 		laggard.awaitFresh(paid)
+	})
+}
+
+// Only voters' messages carry claims. One that had missed a clone's could learn from a copy that it and the original are now a majority.
+func TestAVoterThatMissesARollCallMakesNoMajorityWithTheOriginalOfAClone(t *testing.T) {
+	run(t, 5, 0, func(c *cluster) {
+		stayer, original, absent, leavers := c.devices[0], c.devices[1], c.devices[2], c.devices[3:5]
+		time.Sleep(time.Minute)
+		c.isolate(absent)
+		replug := original.replaceByClone(func() {
+			clone := c.devices[5]
+			c.awaitVoters(5, clone)
+			for i, d := range leavers {
+				c.must(stayer.op(roster.Unseat(d.id.String())))
+				c.awaitVoters(4-i, stayer)
+				d.crash()
+			}
+			c.net.SetFate(func(from, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+				e := new(wire.Envelope)
+				isAmongVoters := wire.IsFrame(message) || wire.Unmarshal(message, e) == nil && e.GetPeer() != nil
+				return oneWay, isAmongVoters && (from == absent.id || to == absent.id)
+			})
+			c.eventually("the absent voter has copied the changes", func() bool {
+				_, _ = absent.count(strand.Stale)
+				time.Sleep(time.Second)
+				return len(absent.strand().Councils()) == len(stayer.strand().Councils())
+			})
+			c.isolate(absent)
+			stayer.commitsWithin(time.Minute)
+		})
+		c.isolate(stayer)
+		replug()
+		absent.wantNoQuorum()
+		c.net.SetFate(healthy)
+		absent.awaitFresh(1)
 	})
 }

@@ -20,19 +20,7 @@ func changing(change func(*Bounds)) Bounds {
 	return within(func(b *Bounds) { b.Log, b.Changes, b.Reads, b.Early = 2, 1, false, false; change(b) })
 }
 
-// ofFive is within for five voters, of which most may answer a roll call. A fence adds two terms.
-func ofFive(change func(*Bounds)) Bounds {
-	b := Bounds{Five: true, Lean: true, Oldest: true, Stands: 1, Terms: 4, Log: 1, Runs: 1, Faults: 1}
-	change(&b)
-	return b
-}
-
-// firstAndLast are [Bounds.Runners].
-const firstAndLast = 0b10001
-
 var (
-	five      = ofFive(func(*Bounds) {})
-	contest   = ofFive(func(b *Bounds) { b.Stands, b.Runners = 3, firstAndLast })
 	rollbacks = within(func(b *Bounds) { b.Relays = 2 })
 	clones    = within(func(b *Bounds) { b.Relays, b.Clones = 2, true })
 	oneLiar   = within(func(b *Bounds) { b.Relays, b.Liars = 3, 1 })
@@ -43,7 +31,7 @@ var (
 )
 
 func TestTheRuleLosesNothing(t *testing.T) {
-	const usual, byMost = afterAFault | afterASeal, afterAFault | afterMostAnswered
+	const usual = afterAFault | afterASeal
 	for _, c := range []struct {
 		name  string
 		quick bool
@@ -70,11 +58,6 @@ func TestTheRuleLosesNothing(t *testing.T) {
 		{"the others reboot", false, Rule{}, within(func(b *Bounds) { b.Reboot, b.Runs = true, 3 }), usual},
 		{"one leaves beside a clone", false, Rule{}, changing(func(b *Bounds) { b.Snaps, b.Clones = 0, true }), usual},
 		{"a fourth joins beside a clone", false, Rule{}, changing(func(b *Bounds) { b.Snaps, b.Runs, b.Clones, b.Spare = 0, 1, true, true }), usual},
-		{"most of five answer", true, Rule{}, five, byMost},
-		{"most of five answer a clone", false, Rule{}, ofFive(func(b *Bounds) { b.Clones = true }), byMost},
-		{"most of five answer amid elections", false, Rule{}, contest, byMost},
-		{"most of five answer, and a message is delayed", false, Rule{}, ofFive(func(b *Bounds) { b.Holds, b.Runners = 1, firstAndLast }), byMost},
-		{"most of five answer twice", false, Rule{}, ofFive(func(b *Bounds) { b.Terms, b.Runs, b.Faults, b.Runners = 6, 2, 2, firstAndLast }), byMost},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			skipUnless(t, c.quick)
@@ -109,9 +92,6 @@ func TestEachWeakerRuleLosesSomething(t *testing.T) {
 		{"proving a seat that has claimed since", false, Rule{AfterClaim: true}, clones},
 		{"lifting the floor", true, Rule{DropFloor: true}, twoSeals},
 		{"ignoring claims", true, Rule{NoClaims: true}, clones},
-		{"counting the caller among most", true, Rule{AnyMost: true}, five},
-		{"asking most with no fence", false, Rule{NoFence: true}, ofFive(func(b *Bounds) { b.Terms = 2 })},
-		{"a fence of one term", false, Rule{ShortFence: true}, ofFive(func(b *Bounds) { b.Terms, b.Stands, b.Runners = 3, 3, firstAndLast })},
 		{"every named relay lies", true, Rule{}, within(func(b *Bounds) { b.Relays, b.Liars = 2, 2 })},
 		{"every relay that answers a restart lies", false, Rule{AnyAnswer: true}, silence},
 		{"a vouched run has yet to spend its seal", true, Rule{Vouch: true}, rollbacks},

@@ -4073,8 +4073,6 @@ type Call struct {
 	Claims []*Claim `protobuf:"bytes,41,rep,name=claims,proto3" json:"claims,omitempty"`
 	// With a roll call: the caller's.
 	Stamp *Stamp `protobuf:"bytes,42,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// With a roll call, unless 0: a steady voter first moves on to a term far beyond both this and its own.
-	Fence uint64 `protobuf:"varint,43,opt,name=fence,proto3" json:"fence,omitempty"`
 	// With a remote read: it is a device's live queries.
 	Live          *Live `protobuf:"bytes,22,opt,name=live,proto3" json:"live,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4356,13 +4354,6 @@ func (x *Call) GetStamp() *Stamp {
 		return x.Stamp
 	}
 	return nil
-}
-
-func (x *Call) GetFence() uint64 {
-	if x != nil {
-		return x.Fence
-	}
-	return 0
 }
 
 func (x *Call) GetLive() *Live {
@@ -6162,7 +6153,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1b\n" +
-	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xc1\t\n" +
+	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xab\t\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -6197,8 +6188,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\ahistory\x18\x1f \x01(\x06R\ahistory\x124\n" +
 	"\awarrant\x18\t \x01(\v2\x1a.strandline.wire.SignatureR\awarrant\x12.\n" +
 	"\x06claims\x18) \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12,\n" +
-	"\x05stamp\x18* \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x14\n" +
-	"\x05fence\x18+ \x01(\x04R\x05fence\x12)\n" +
+	"\x05stamp\x18* \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12)\n" +
 	"\x04live\x18\x16 \x01(\v2\x15.strandline.wire.LiveR\x04liveB\t\n" +
 	"\arequest\"F\n" +
 	"\bDeletion\x12:\n" +

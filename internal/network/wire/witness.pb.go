@@ -649,9 +649,7 @@ type Attendance struct {
 	// The number of the council which that entry makes, or 0.
 	VotesIn uint64 `protobuf:"varint,13,opt,name=votes_in,json=votesIn,proto3" json:"votes_in,omitempty"`
 	// An earlier Stamp of the caller's, if that shows its disk to have gone back.
-	SeenFurther []byte `protobuf:"bytes,14,opt,name=seen_further,json=seenFurther,proto3" json:"seen_further,omitempty"`
-	// It votes on proof of its disk, and has reached its floor. It has then obeyed any fence of the call's.
-	Steady        bool `protobuf:"varint,15,opt,name=steady,proto3" json:"steady,omitempty"`
+	SeenFurther   []byte `protobuf:"bytes,14,opt,name=seen_further,json=seenFurther,proto3" json:"seen_further,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,13 +766,6 @@ func (x *Attendance) GetSeenFurther() []byte {
 		return x.SeenFurther
 	}
 	return nil
-}
-
-func (x *Attendance) GetSteady() bool {
-	if x != nil {
-		return x.Steady
-	}
-	return false
 }
 
 // Waits says in how many of a pool's strands, its own included, a host can't vote for want of proof of its disk.
@@ -1054,7 +1045,7 @@ const file_strandline_wire_witness_proto_rawDesc = "" +
 	"\bRIVALLED\x10\x00\x12\r\n" +
 	"\tOVERTAKEN\x10\x01\x12\f\n" +
 	"\bOUTDATED\x10\x02\x12\x0f\n" +
-	"\vUNWITNESSED\x10\x03\"\xce\x03\n" +
+	"\vUNWITNESSED\x10\x03\"\xb6\x03\n" +
 	"\n" +
 	"Attendance\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\rR\x06change\x12\x12\n" +
@@ -1074,8 +1065,7 @@ const file_strandline_wire_witness_proto_rawDesc = "" +
 	"\n" +
 	"votes_from\x18\f \x01(\x04R\tvotesFrom\x12\x19\n" +
 	"\bvotes_in\x18\r \x01(\x04R\avotesIn\x12!\n" +
-	"\fseen_further\x18\x0e \x01(\fR\vseenFurther\x12\x16\n" +
-	"\x06steady\x18\x0f \x01(\bR\x06steadyJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\x99\x01\n" +
+	"\fseen_further\x18\x0e \x01(\fR\vseenFurtherJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\x99\x01\n" +
 	"\x05Waits\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\astrands\x18\x02 \x01(\rR\astrands\x12\x18\n" +

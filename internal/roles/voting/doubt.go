@@ -21,7 +21,7 @@ import (
 //
 //  1. The machine's memory shows that the disk is as the last run left it (see package witness).
 //  2. Relays show that it is as a clean stop left it, and that no other copy has carried on from there: it spends its seal.
-//  3. All the voters have answered its roll call, and saved its claim. Among five or seven, most may do: see most.go.
+//  3. All the voters have answered its roll call, and saved its claim.
 //  4. A majority of the others has given it a new seat, which has promised nothing.
 //  5. Its operator has vouched for the disk.
 //
@@ -188,9 +188,6 @@ func (s *Seat) reclaim(ctx context.Context) {
 	}
 	answers, confirmed := s.seekRoll(ctx, voters, before, disk)
 	if !confirmed {
-		answers, confirmed = s.seekMost(ctx, voters, answers, before.GetSeat(), disk)
-	}
-	if !confirmed {
 		return
 	}
 	term, floor := answers.best(voters)
@@ -199,7 +196,7 @@ func (s *Seat) reclaim(ctx context.Context) {
 	}
 	afterLoss := answers[s.Device.Self].change() > store.Touched || (before.GetFloorAfterLoss() && s.BelowFloor())
 	err := s.retake(ctx, before, disk, term, floor, afterLoss)
-	s.Log.Debug("the other storage devices have confirmed this one, which votes again", "error", err)
+	s.Log.Debug("all the storage devices have confirmed this one, which votes again", "error", err)
 }
 
 // seekRoll calls the roll, and reports whether it confirms this device. A seat that has a new holder then calls it again
@@ -208,10 +205,8 @@ func (s *Seat) seekRoll(ctx context.Context, voters *wire.Council, m *wire.Membe
 	ask := func() (roll, bool) {
 		answers, absent := s.callRoll(ctx, voters)
 		s.latest.Store(&attempt{disk, voters, absent, time.Now()})
-		if s.learn(ctx, answers.claims()) != nil {
+		if s.learn(ctx, answers.claims()) != nil || len(absent) > 0 {
 			return nil, false
-		} else if len(absent) > 0 {
-			return answers, false
 		}
 		answers[s.Device.Self].Superseded = s.isSuperseded(s.Membership()) // which it may only have learned from the other answers
 		holders := answers.holders(s.Device.Self, voters)

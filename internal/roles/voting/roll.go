@@ -43,27 +43,22 @@ func (s *Seat) callRoll(ctx context.Context, voters *wire.Council) (answers roll
 	answers = roll{}
 	for unasked := append(council.Devices(voters), s.Device.Self); len(unasked) > 0 && len(absent) == 0; unasked = answers.joining(voters) {
 		slices.SortFunc(unasked, ids.Device.Compare)
-		absent = s.callOnEach(ctx, slices.Compact(unasked), 0, answers)
-	}
-	return answers, absent
-}
-
-// callOnEach adds the answers of some devices to a roll, and returns those that gave none.
-func (s *Seat) callOnEach(ctx context.Context, asked []ids.Device, fence uint64, answers roll) (absent []ids.Device) {
-	replies := make([]*wire.Attendance, len(asked))
-	var calls task.Group
-	for i, d := range asked {
-		calls.Go(func() { replies[i] = s.callOn(ctx, d, fence) })
-	}
-	calls.Wait()
-	for i, d := range asked {
-		if replies[i] == nil {
-			absent = append(absent, d)
-		} else {
-			answers[d] = attendee{replies[i]}
+		asked := slices.Compact(unasked)
+		replies := make([]*wire.Attendance, len(asked))
+		var calls task.Group
+		for i, d := range asked {
+			calls.Go(func() { replies[i] = s.callOn(ctx, d) })
+		}
+		calls.Wait()
+		for i, d := range asked {
+			if replies[i] == nil {
+				absent = append(absent, d)
+			} else {
+				answers[d] = attendee{replies[i]}
+			}
 		}
 	}
-	return absent
+	return answers, absent
 }
 
 // syncPatience is how long a device that is there may take to save a roll call's claims, and sync its log.
@@ -71,13 +66,13 @@ func (s *Seat) callOnEach(ctx context.Context, asked []ids.Device, fence uint64,
 const syncPatience, syncPromise = 2 * timing.Patience, 2 * time.Second
 
 // callOn returns one device's answer to a roll call, or nil.
-func (s *Seat) callOn(ctx context.Context, d ids.Device, fence uint64) *wire.Attendance {
+func (s *Seat) callOn(ctx context.Context, d ids.Device) *wire.Attendance {
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer+syncPatience)
 	defer cancel()
 	silence := time.AfterFunc(timing.Answer, cancel)
 	defer silence.Stop()
 	answer, stamp := new(wire.Attendance), s.Device.Witness.StampToCompare()
-	call := &wire.Call{Request: &wire.Call_RollCall{RollCall: true}, Claims: s.liveClaims(), History: s.History(), Stamp: stamp, Fence: fence}
+	call := &wire.Call{Request: &wire.Call_RollCall{RollCall: true}, Claims: s.liveClaims(), History: s.History(), Stamp: stamp}
 	reply, err := s.Device.Call(ctx, d, link.Urgent, s.ID, call, func(time.Duration) { silence.Reset(syncPromise) })
 	if err == nil {
 		err = wire.Unmarshal(reply.GetBody(), answer)
@@ -271,16 +266,13 @@ func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device, call *wire.C
 		return nil, err
 	}
 	var term uint64
-	var isSteady bool
 	if v := s.voter.Load(); v != nil {
-		isSteady = s.Status().Voting && !s.InDoubt() && !s.BelowFloor() && (call.GetFence() == 0 || v.group.Fence(call.GetFence()))
 		term = v.group.Status().Term // and its log has whatever it has accepted
 	}
 	answer, err := s.attendance(term)
 	if err != nil {
 		return nil, err
 	}
-	answer.Steady = isSteady
 	if call.GetStamp() != nil && from != s.Device.Self {
 		if seen := w.SeenFurther(from, call.GetStamp()); seen != nil {
 			answer.SeenFurther = wire.Marshal(seen)

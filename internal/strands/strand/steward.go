@@ -215,10 +215,6 @@ func (s *steward) settleDoubt(ctx context.Context) (expendable bool, err error) 
 	if s.seat.NeedsRollCall() {
 		return false, errUnconfirmed
 	}
-	if s.seat.MayAskMost() { // who may not have been there before
-		s.seat.Reclaim(ctx)
-		return s.seat.InDoubt(), nil
-	}
 	return true, nil
 }
 
