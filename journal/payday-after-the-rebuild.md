@@ -6,4 +6,4 @@
 But [Tallyfield's slice flattered](full-size-after-the-rebuild.md). A slice's host has two fellows and not fourteen, so it packs more of its voters' messages together, and a slice's phones choose among three relays and not twelve.
 One machine can't hold more than a fifth: **do fifteen hosts of one core, behind twelve relays of 16 Mbit/s, now carry the peak, and the loss of a host and a relay? If not, what runs out?**
 
-The smallest cluster is the earlier one: a machine for each host and relay, and ten of 8 cores for the devices. One run will offer half the peak, the peak, the deaths and twice the peak, and audit.
+The smallest cluster is the earlier one: a machine for each host and relay, and ten of 8 cores for the devices. One run will offer the peak, the deaths and twice the peak, and audit.
