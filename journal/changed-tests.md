@@ -815,3 +815,9 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | `TestNoRouteCallsAnOrdinaryEndInternal` | The new route `delete` begins last, as `leave` does, since it would end the other requests' work | PENDING |
 | `wallet.test.ts`, a wiped browser and a removed wallet | The admin now cuts the lost wallets off, and the test checks that. So one other device is left to remove, where there were two | PENDING |
 | `paying.test.ts`, a misread limit | The refusal is looked for in the dialog, which must stay with what was typed | PENDING |
+
+### A host that forgets first
+
+| Change | Verdict |
+|---|---|
+| In `TestNoRouteCallsAnOrdinaryEndInternal`, the step that forgets the strand also ends if it is already gone. On an overloaded machine it once got `not_found` for a minute. By reading, the removed host had deleted its copy first; a pause of 3 s did not reproduce that. What each route may answer is unchanged | PENDING |

@@ -3,6 +3,7 @@ package api_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -132,7 +133,13 @@ func TestNoRouteCallsAnOrdinaryEndInternal(t *testing.T) {
 		},
 		"it is forgotten": func(b hostedBank) {
 			b.removeHost()
-			b.insist(func() error { return b.host.node.Forget("bank") })
+			b.insist(func() error {
+				// A host deletes a spare copy by itself, and may be first.
+				if err := b.host.node.Forget("bank"); !errors.Is(err, strandline.ErrNotFound) {
+					return err
+				}
+				return nil
+			})
 		},
 		"it is joined again": func(b hostedBank) { b.removeHost(); b.addHost() },
 		"its copy is dropped": func(b hostedBank) {
