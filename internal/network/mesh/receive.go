@@ -40,15 +40,7 @@ func (m *Mesh) receive(packets []datagram.Packet) {
 		case prefix.Kind != hop.KindDirect:
 			m.relays.Receive(now, prefix, p, fromRelay)
 		case prefix.Version == hop.Version && p.Peer.Stream == nil:
-			// Nothing but a session's data is taken directly, so a stranger who finds the port gets no answer.
-			if kind, index, ok := session.Classify(p.Data[2:]); ok && kind == session.KindData {
-				if c := m.circuitAt(index); c != nil && c.mayGoDirect() {
-					if !c.Quorum && session.Channel(p.Data[2]) == session.Urgent {
-						m.relays.Served()
-					}
-					c.receive(now, route{direct: p.Peer.Addr, local: p.Peer.Local}, p.Data[2:])
-				}
-			}
+			m.receiveDirect(now, route{direct: p.Peer.Addr, local: p.Peer.Local}, p.Data[2:])
 		}
 	}
 	if m.noteRefusals(now); m.relays.Displaced {
@@ -57,6 +49,23 @@ func (m *Mesh) receive(packets []datagram.Packet) {
 	}
 	m.deliver()
 	m.kick()
+}
+
+// receiveDirect takes only a session's data and resets, so a stranger who finds the port gets no answer.
+func (m *Mesh) receiveDirect(now time.Time, from route, packet []byte) {
+	switch kind, index, ok := session.Classify(packet); {
+	case ok && kind == session.KindData:
+		if c := m.circuitAt(index); c != nil && c.mayGoDirect() {
+			if !c.Quorum && session.Channel(packet[0]) == session.Urgent {
+				m.relays.Served()
+			}
+			c.receive(now, from, packet)
+		}
+	case ok && kind == session.KindReset:
+		if c := m.circuitOf(session.TokenOf(packet)); c != nil && c.mayGoDirect() { // or a peer could test where this device is
+			c.reset()
+		}
+	}
 }
 
 // deliver calls the handler, without the lock.
@@ -123,7 +132,9 @@ func (m *Mesh) receivePacket(now time.Time, from route, f hop.Frame) {
 	case kind == session.KindCall && named:
 		m.called(now, from, f.Device, index, f.Body)
 	case kind == session.KindReset:
-		m.reset(session.TokenOf(f.Body))
+		if lost := m.circuitOf(session.TokenOf(f.Body)); lost != nil {
+			lost.reset()
+		}
 	case kind == session.KindData && named && (c == nil || c.peer.id != f.Device):
 		// This device has restarted, or forgotten the session.
 		m.reply(now, f.Device, from, session.TokenFor(m.key, f.Device, index).Reset())
@@ -141,14 +152,17 @@ func (m *Mesh) receivePacket(now time.Time, from route, f hop.Frame) {
 	}
 }
 
-// reset ends a session that the peer has lost. Messages that may have arrived are lost with it, but for Early ones.
-func (m *Mesh) reset(token session.Token) {
-	if c := cmp.Or(m.peers.byToken[token], m.peers.byToken[letter.ShortToken(token)]); c != nil {
-		c.Salvage(&c.peer.queue)
-		c.close()
-		c.peer.search = search{}
-		m.schedule.now(c.peer)
-	}
+// circuitOf returns the circuit whose peer has a reset token, or nil.
+func (m *Mesh) circuitOf(token session.Token) *circuit {
+	return cmp.Or(m.peers.byToken[token], m.peers.byToken[letter.ShortToken(token)])
+}
+
+// reset ends a session that one side has lost. Messages that may have arrived are lost with it, but for Early ones.
+func (c *circuit) reset() {
+	c.Salvage(&c.peer.queue)
+	c.close()
+	c.peer.search = search{}
+	c.peer.mesh.schedule.now(c.peer)
 }
 
 func (c *circuit) receive(now time.Time, from route, packet []byte) {
@@ -158,7 +172,7 @@ func (c *circuit) receive(now time.Time, from route, packet []byte) {
 	}
 	if a.Broken {
 		p.mesh.reply(now, p.id, from, session.TokenFor(p.mesh.key, p.id, c.Index).Reset())
-		p.mesh.reset(c.Peer.Token)
+		c.reset()
 		return
 	}
 	// Answers go to the copy of the peer that asked. But sessions with one copy don't take turns, which would mix up order.

@@ -217,6 +217,7 @@ func (t *turn) forward(from *guest, f *hop.Frame, p *datagram.Packet) {
 		f.Type, f.Device = hop.TypeCalled, from.Device
 	}
 	from.bytes.Add(int64(len(f.Body)))
+	echo = echo && (t.shedder == nil || !t.shedder.sheds(hop.Bulk, 0, waited))
 	if echo && f.IsLetter() && f.Type == hop.TypeSend && !to.storage.Load() { // nothing passes a host's gate this way
 		t.echoes.add(t.now, from, to, f)
 	}
