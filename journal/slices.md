@@ -165,6 +165,24 @@ With seed 703 the peak did not count as recovered, so **its deaths began tainted
 
 At 1.6 times the peak about 77 and 69% were answered within a second. The relays' links ran out: they sent 34 to 35 of their 38 Mbit/s, and a packet waited 18 to 19 ms at the caps. No host used over 0.82 of its core, and nearly all misses were timeouts.
 
+## Crawling, and five times the peak
+
+`tallyfield --slice --phases server-crawl,relay-crawl,x5` ran on 7940fab8 and 922212b7 in turns. The second adds [a short host's relief](short-hosts.md) and the first of the work on [full links](full-links.md), and none of the cuts in bytes or time.
+Each cell has seeds 701, 702 and 703. **7940fab8 lost 8% of its hosts' time to others with seed 701, and a third with 702,** so only seed 703 is a fair pair. No run had a violation.
+
+| Phase | Build | Answered, % | Goodput a second | p99, ms | Recovered in, s |
+|---|---|---|---|---|---|
+| A host crawls | 7940fab8 | 99.93; 82.9; 99.99 | 1,473; 1,059; 1,486 | 2,432; 6,091; 1,181 | 14.5; not in 20; not in 20 |
+| | 922212b7 | **99.89**; 100; 100 | 1,485; 1,498; 1,486 | **1,970**; 882; **1,284** | 1.75; 0.75; 1.25 |
+| A relay crawls | 7940fab8 | 100; 99.77; 100 | 1,535; 1,499; 1,535 | 736; 3,630; 618 | 1; 12.75; 0 |
+| | 922212b7 | 100 in each | 1,545; 1,535; 1,538 | 570; 542; 543 | 0 in each |
+| Five times the peak | 7940fab8 | 59; 9; 75 | 3,510; 399; 4,848 | 6,404; 24,090; 6,010 | 3; 18.5; 8.8 |
+| | 922212b7 | 76; 86; 81 | 5,106; 6,021; 5,496 | 6,066; 5,192; 6,025 | **9.2; 7.7; 9.2** |
+
+- A crawling relay meets its targets. A crawling host now counts as recovered within 2 s, but misses the p99 of 1 s, which [a small run](short-hosts.md) had met.
+- Five times the peak is nearly twice the capacity. Goodput there is above what three times the peak offers, so nothing collapses, but recovery takes 9 s where 5 is the target.
+- With a third of all the machine's time stolen, 7940fab8 fell to 9% answered. The new build met no such run, so whether it would do better is not known.
+
 ## What to speed up next
 
 1. Payday's bytes. At 5.5 kB a payment, the relays' links end its capacity before the hosts' cores do.
