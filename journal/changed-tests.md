@@ -757,12 +757,12 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 
 | Test | Why | Verdict |
 |---|---|---|
-| `TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesWhatAnEarlierLevelDropped` demands the refusal, with three dates, before and after the leap | It was expected to fail, and its fault is gone | PENDING |
-| `TestAnOldPhoneThatOnlyQueuesIsNotRefusedForEver` is deleted | It was expected to fail. That refusal is now [the rule](../docs/upgrading.md#keys-and-old-phones), and `TestAnOldPhonePaysOnceItHasHeardOfTheStrandSinceTheRise` demands its end on the real leader | PENDING |
-| `TestAnOldPhonesFirstWriteIsPlacedByWhatCannotBeItsOwnCommit`, `TestARepeatPaysOnceThoughTheUpgradeCutsItsOldBacklogInTwo` and `TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesAForgetting` give their horizons a leap. The write that must run after a backlog now has a position beyond it | One from before the leap is now refused on purpose. The first's case of a date is in the test of the first row | PENDING |
-| `TestAnUpgradedPhonesOwnDateShowsThatItsRepeatIsOld` became `TestAnUpgradedPhoneNeedsMoreThanAPositionThatARollbackMayHaveGivenOutTwice` | A date by the device's own clock now refuses, where two cases let it run. It has four more cases | PENDING |
-| `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue` has 120 more seeds, and its phones of level 4 send their dates. `TestNoRepeatOutlivesItsKeyUnnoticedAtTheUpgrade` has 150 more, and tries each repeat by its date alone | The earlier seeds draw the same numbers. The plants of dates moved with the line that they edit | PENDING |
-| `TestAnUpgradeThatCountsAsAForgettingIsACommitOfTheHistory` expects a leap exactly where a key may have been dropped, and reads every position on both sides of it | The positions leap on purpose | PENDING |
+| `TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesWhatAnEarlierLevelDropped` demands the refusal, with three dates, before and after the leap | It was expected to fail, and its fault is gone | Stricter |
+| `TestAnOldPhoneThatOnlyQueuesIsNotRefusedForEver` is deleted | It was expected to fail. That refusal is now [the rule](../docs/upgrading.md#keys-and-old-phones), and `TestAnOldPhonePaysOnceItHasHeardOfTheStrandSinceTheRise` demands its end on the real leader | Its demand was dropped, since the new test's phone hears of the strand as it sends. `TestAnOldPhoneWithNoCopyHearsOfTheLeapThoughItOnlyQueues` now demands what a real one needs for that |
+| `TestAnOldPhonesFirstWriteIsPlacedByWhatCannotBeItsOwnCommit`, `TestARepeatPaysOnceThoughTheUpgradeCutsItsOldBacklogInTwo` and `TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesAForgetting` give their horizons a leap. The write that must run after a backlog now has a position beyond it | One from before the leap is now refused on purpose. The first's case of a date is in the test of the first row | As strict about repeats. The one write that it no longer demands is refused by the new rule |
+| `TestAnUpgradedPhonesOwnDateShowsThatItsRepeatIsOld` became `TestAnUpgradedPhoneNeedsMoreThanAPositionThatARollbackMayHaveGivenOutTwice` | A date by the device's own clock now refuses, where two cases let it run. It has four more cases | Stricter about repeats. Its old refusal is still demanded |
+| `TestAWriteRunsAtMostOnceAndEveryVerdictIsTrue` has 120 more seeds, and its phones of level 4 send their dates. `TestNoRepeatOutlivesItsKeyUnnoticedAtTheUpgrade` has 150 more, and tries each repeat by its date alone | The earlier seeds draw the same numbers. The plants of dates moved with the line that they edit | Stricter. The earlier seeds keep their kinds, and all 16 plants are found |
+| `TestAnUpgradeThatCountsAsAForgettingIsACommitOfTheHistory` expects a leap exactly where a key may have been dropped, and reads every position on both sides of it | The positions leap on purpose | As strict |
 ### Hosts that are short of time
 
 | Test | Why | Verdict |
@@ -773,9 +773,9 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 
 | Test | Why | Verdict |
 |---|---|---|
-| `TestARecoverySaysThatNoRelayHadAList` became `TestARecoveryStopsIfAWipedRelayHasNoList`. It demands a refusal, and then the same result with `--lost` | The warning became a refusal | PENDING |
-| The mock relays of doubt_test.go pass gated records on to the simulated network | They stored the lists where no reader looks, which now refuses. No test's steps have changed | PENDING |
-| In `TestAReturnDoesNotFollowARemovedAdminsRecovery` the removed admin is refused once, and then names the hosts as lost | She can't read their lists. What is demanded afterwards is the same | PENDING |
+| `TestARecoverySaysThatNoRelayHadAList` became `TestARecoveryStopsIfAWipedRelayHasNoList`. It demands a refusal, and then the same result with `--lost` | The warning became a refusal | Stricter |
+| The mock relays of doubt_test.go pass gated records on to the simulated network | They stored the lists where no reader looks, which now refuses. No test's steps have changed | As strict. Marks still go only to the mock relays |
+| In `TestAReturnDoesNotFollowARemovedAdminsRecovery` the removed admin is refused once, and then names the hosts as lost | She can't read their lists. What is demanded afterwards is the same | As strict. Her history still begins |
 ### Large migrations
 
 | Test | Why | Verdict |
@@ -787,7 +787,7 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 
 | Test | Why | Verdict |
 |---|---|---|
-| In `strandlab faults` an admin whom a recovery refuses for a missing list adds the `--lost` that it names. In the simulator an only voter does so for its own list | Both roll relays back, after which no list comes. The recovery used to go on by itself there, and the checker demands the same of its result | PENDING |
+| In `strandlab faults` an admin whom a recovery refuses for a missing list adds the `--lost` that it names. In the simulator an only voter does so for its own list | Both roll relays back, after which no list comes. The recovery used to go on by itself there, and the checker demands the same of its result | As strict about the result. It would not notice a needless refusal, which the manual's `recover club --yes` and the whole case of `TestARecoveryStopsIfAWipedRelayHasNoList` would |
 ### Kept views
 
 | Test | Why | Verdict |

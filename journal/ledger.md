@@ -194,7 +194,7 @@ Making a date sufficient against a rollback showed that the horizon's time had b
 
 **Fewer strands are affected than before.** One that left level 2 in its first 30 days can have dropped nothing until its 60th, and now gets no forgetting and no leap. Before, every strand of 30 days did.
 
-**What got worse.** In a strand that may have dropped a key, an old phone's keyed queued writes are refused from the rise until it reads, writes directly, or follows with its copy. One with no copy that never does any of those was refused for one backlog, and now is until it is upgraded: that release takes no position from a refusal.
+**What got worse.** In a strand that may have dropped a key, an old phone's keyed queued writes are refused from the rise until it reads, writes directly, or follows with its copy. One with no copy that never does any of those was refused for one backlog, and was then until it was upgraded: that release takes no position from a refusal. [That has been mended](#what-a-second-reader-broke-in-the-leap).
 Taking its emptied backlog as proof was weighed again. A machine can be paused with that message on its way, and a repeat queued behind it.
 
 It rests on the strand's clock not having been a month ahead in the commits that were lost, as a recovery's first position does.
@@ -202,6 +202,19 @@ It rests on the strand's clock not having been a month ahead in the commits that
 On the real programs, with both builds' least key life cut to 2 s, three voters of a54737ec were upgraded in turn, with and without a history. An old phone with no copy that had slept through the rise was refused once. After one read it paid three times, and again after a restart. One with a copy paid after a read, and one that had stayed awake at once.
 
 The model has 120 more seeds, whose phones hear of positions that the strand then gives out again. With the old rule planted, it finds a write that ran twice 17 times (`rollback-places-an-old-phone`), and 21 times if an upgraded phone's own clock is trusted. The two plants of backlogs are found 22 and 15 times.
+
+### What a second reader broke in the leap
+
+The reader was a model.
+
+**A phone that only queues need not be refused for good.** The fifth release takes no position from a refusal, but does from the answer to any call, and it calls for its outline by itself. That answer had no position, and now has. It is as true as a read's, and counts only for writes that are queued afterwards. The leader also stops saying that such a phone's outline is current, since it saves the outline at once and the position later. That costs it one small call for each start.
+On the real programs, with the least key life cut to 2 s, a phone of a54737ec that was killed after each payment had its backlog and all three later payments refused. Now only the backlog is. A backup, an export, a restore and a recovery worked across the leap, and an old copy followed it.
+
+**A rollback after the rise can still let a repeat through.** An old phone sends the later of the position that it knew and that of its own last commit. The leader tells the second by its row for that phone, which a rollback loses too. So let an old backlog's first write have no key and commit, the strand lose that unnoticed and pass that position again, and the rest be sent only then. Its bytes are those of a phone that has read. A recovery is no such case, since it records its fork. This is by reading, and shown only on the rule. It is a known issue.
+
+The third release sends the highest number in place of a position, so reading doesn't help it. The manual had said that it would.
+
+**The plants' one failure.** `reused-key-hides-a-payment` had once gone unfound, and its output was not kept. Built once and run 42 times, on one core and four, it was found three times in each. The likely cause is that the build cache was then losing files, which the check would report as a miss. It now says when a plant didn't build.
 
 ## Costs
 

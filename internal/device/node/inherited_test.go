@@ -3,6 +3,7 @@ package node_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -71,4 +73,38 @@ func TestAnUpgradeThatCountsAsAForgettingIsACommitOfTheHistory(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A phone of the fifth release keeps the position of any answer to a call, and none from a refusal.
+func TestAnOldPhoneWithNoCopyHearsOfTheLeapThoughItOnlyQueues(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		c.devices[0].stop()
+		c.devices = nil
+		admin := c.newDevice()
+		admin.install(level.Strict)
+		_, err := admin.node.Create(c.Context(), "s", node.CreateOptions{})
+		c.must(err)
+		admin.mustExec("CREATE TABLE t(n INT CHECK(n >= 0), pad)", "INSERT INTO t VALUES(0, NULL)")
+		phone := c.join("write")
+		c.must(phone.strand().DropCopy(c.Context()))
+		phone.install(level.Strict)
+		c.must(admin.op(roster.SetKeyLifetime(time.Hour)))
+		phone.stop()
+		time.Sleep(2 * time.Hour)
+		_, err = admin.execUnder("rent", increment)
+		c.must(err)
+		admin.install(level.Ledger)
+		leapt := admin.mustExec(increment).Position
+		for run := range 2 { // the second has the outline, and might not have saved the position
+			sent := c.overhear(nil, func() {
+				phone.start()
+				phone.settled(phone.queueUnder(fmt.Sprint(run), increment))
+				time.Sleep(time.Minute)
+				phone.stop()
+			})
+			if !slices.ContainsFunc(sent, func(e *wire.Envelope) bool { return e.GetReply().GetPosition() >= leapt }) {
+				c.Errorf("in run %d, no answer has told it of position %d", run, leapt)
+			}
+		}
+	})
 }

@@ -16,7 +16,8 @@ const worthAnIndex = 64
 // One that isn't told so fetches the outline when its own is old, and waits its turn for that.
 func (s *Seat) hasOutline(member ids.Device, digest []byte) bool {
 	r := s.Replica.State().Roster
-	if len(digest) == 0 || r == nil {
+	// An old device learns of the leap with its outline, and may have saved only the outline.
+	if len(digest) == 0 || r == nil || r.Forgettings.NeedsLeap(s.Device.Network.Level(member)) {
 		return false
 	}
 	index := s.outlines.Load()

@@ -200,7 +200,8 @@ func (s *Server) Outline(ctx context.Context, from ids.Device, call *wire.Call, 
 		return nil, err
 	}
 	defer r.Release()
-	if theirs := s.Device.Network.Level(from); r.Snapshot.Roster.Confines && theirs < level.Ledger { // it couldn't parse the capabilities
+	theirs := s.Device.Network.Level(from)
+	if r.Snapshot.Roster.Confines && theirs < level.Ledger { // it couldn't parse the capabilities
 		return nil, r.Snapshot.Roster.Readable(theirs)
 	}
 	return s.inTurn(ctx, from, promise, func(context.Context) (*wire.Reply, error) {
@@ -208,7 +209,11 @@ func (s *Server) Outline(ctx context.Context, from ids.Device, call *wire.Call, 
 		if known := call.GetOutline().GetKnown(); bytes.Equal(roster.OutlineDigest(body), known) {
 			body = known
 		}
-		return &wire.Reply{Body: body}, err
+		reply := &wire.Reply{Body: body}
+		if r.Snapshot.Roster.Forgettings.NeedsLeap(theirs) { // one that only queues writes asks for nothing else
+			reply.Position = r.Env.Position
+		}
+		return reply, err
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/trust/roster/rosterpb"
@@ -99,6 +100,9 @@ func (f Forgettings) Step(position uint64, now time.Time, life time.Duration, is
 	}
 	return slices.Concat(Forgettings{horizon}, f[1:], Forgettings{{Position: position, SpentBy: now.Unix()}})
 }
+
+// NeedsLeap reports whether a device of some level can queue keyed writes only once it has heard of a position beyond the leap.
+func (f Forgettings) NeedsLeap(l level.Level) bool { return l < level.Ledger && f.Horizon().Inherited }
 
 func decodeForgettings(stored []*rosterpb.Forgetting) (f Forgettings) {
 	for _, m := range stored {

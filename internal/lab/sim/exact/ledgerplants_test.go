@@ -72,6 +72,9 @@ func expectCatch(t *testing.T, edits []edit, dir, tests, finding string) {
 	model := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", tests, "./"+dir)
 	model.Dir = root
 	out, err := model.CombinedOutput()
+	if strings.Contains(string(out), "[build failed]") {
+		t.Fatalf("the tests were not built:\n%.2000s", out)
+	}
 	if t.Logf("found %d times", strings.Count(string(out), finding)); err == nil || !strings.Contains(string(out), finding) {
 		t.Errorf("the tests did not find that %s:\n%.2000s", finding, out)
 	}
