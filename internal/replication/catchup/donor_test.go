@@ -234,3 +234,51 @@ func TestAPinKeepsOnlyItsOwnPagesFromBeingRecycled(t *testing.T) {
 		}
 	})
 }
+
+// A store makes the snapshots of its idle strands compact, and recycles their pages.
+func TestASlowCopyFromAHostOfManyStrandsGetsThePinnedPages(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		const count, others = 12, 600
+		donor := w.add().commit(count, 0)
+		useOthers := func() {
+			for i := range others {
+				other, err := donor.store.Pages(ids.Strand{2, byte(i), byte(i >> 8)})
+				ok(t, err)
+				other.Advance(store.Mark{}, pages.Changes{Count: 1, Pages: map[uint32]*pages.Page{0: {1}}})
+			}
+		}
+		type copying struct {
+			state *catchuppb.State
+			sum   pages.Checksum
+		}
+		var copies []copying
+		for step := range 3 * count {
+			if step < 2*count {
+				copies = append(copies, copying{state: donor.ask(byte(step), openRequest(1)).GetOffer().GetState()})
+			}
+			if step%3 != 0 {
+				useOthers()
+			}
+			if donor.commit(count, step%4); step%10 == 9 {
+				_, err := donor.pages.Checkpoint()
+				ok(t, err)
+			}
+			if step%2 == 0 {
+				useOthers()
+			}
+			for i := max(step-count+1, 0); i < len(copies); i++ {
+				c, n, request := &copies[i], uint32(step-i), getRequest(copies[i].state, 1)
+				request.GetGet().Pages[0] = n
+				page, err := pages.Decompress(nil, donor.ask(byte(i), request).GetPages().GetContents(), pages.Size)
+				ok(t, err)
+				c.sum += pages.Term(n, pages.Hash((*pages.Page)(page)))
+			}
+			time.Sleep(20 * time.Second)
+		}
+		for i, c := range copies {
+			if uint64(c.sum) != c.state.GetChecksum() {
+				t.Errorf("copy %d has pages that are not its state's", i)
+			}
+		}
+	})
+}
