@@ -147,7 +147,7 @@ func (g *Group) hearChallenge(from ids.Device, m *wire.Challenge) {
 	case m.GetBacks():
 		c.backers[seat] = theirs
 		g.standIfBacked(now)
-	case !g.mayLead(seat) || !g.panel.Prefers(now, from, g.device(g.leader)):
+	case !g.mayLead(seat) || !g.agreesWith(now, from, theirs):
 	case !g.isLeader():
 		if !now.Before(c.backedUntil) {
 			clear(c.backed)
@@ -159,6 +159,12 @@ func (g *Group) hearChallenge(from ids.Device, m *wire.Challenge) {
 	case m.GetNeedsLeader() && !g.handingOver:
 		g.transfer(seat)
 	}
+}
+
+// agreesWith reports whether a challenge is worth backing. Relief is never worth waiting for a challenger to catch up.
+func (g *Group) agreesWith(now time.Time, rival ids.Device, theirs Position) bool {
+	leader := g.device(g.leader)
+	return g.panel.Prefers(now, rival, leader) || theirs.Index >= g.commit && g.panel.MayRelieve(now, rival, leader)
 }
 
 // standIfBacked stands for election if a challenge can now win it, and no rival that this member has backed has a better right.

@@ -18,13 +18,14 @@ type monitored struct {
 	syncTime func() time.Duration
 	send     func(to ids.Device, m *wire.Vitals)
 	task     *loop.Task
+	line     func() time.Duration
 }
 
 func (n *monitored) Vitals(bool) *wire.Vitals {
 	return &wire.Vitals{SyncUs: vitals.Micros(n.syncTime())}
 }
 func (*monitored) Route(ids.Device) link.Count          { return link.Count{} }
-func (n *monitored) Lag() time.Duration                 { return 0 }
+func (n *monitored) Lag() time.Duration                 { return n.line() }
 func (n *monitored) Send(to ids.Device, m *wire.Vitals) { n.send(to, m) }
 func (n *monitored) StepAt(t time.Time)                 { n.task.KickAt(t) }
 
@@ -46,6 +47,7 @@ func (m *member) monitor(turns *loop.Loop) *vitals.Monitor {
 		other := m.members[slices.IndexFunc(m.members, func(o *member) bool { return o.device == to })]
 		time.AfterFunc(time.Millisecond+time.Duration(m.queue.Load()), func() { other.vitals.Receive(time.Now(), m.device, v) })
 	}}
+	node.line = func() time.Duration { return 0 }
 	m.vitals = node.start(m.device, turns)
 	return m.vitals
 }
@@ -61,6 +63,7 @@ func (f *fleet) monitor(s *server) {
 			other.accept(s, func() { other.vitals.Receive(time.Now(), s.device, v) })
 		}
 	}}
+	node.line = func() time.Duration { return time.Duration(s.line.Load()) }
 	s.vitals = node.start(s.device, s.loop)
 }
 
@@ -152,4 +155,23 @@ func TestALeaderWithASlowDiskIsLeftOnlyAfterThePayment(t *testing.T) {
 			t.Error("after the payments it still leads", f.ledBy(victim))
 		}
 	})
+}
+
+// A voter that has just returned has time to spare, but its entries wait behind payments.
+func TestOnlyAVoterThatIsLevelRelievesAShortServer(t *testing.T) {
+	for _, behind := range []time.Duration{0, time.Second} {
+		runFleet(t, 40, func(t *testing.T, f *fleet) {
+			for _, s := range f.servers {
+				s.line.Store(int64(20 * time.Millisecond))
+			}
+			spare := f.servers[1]
+			spare.line.Store(0)
+			spare.behind.Store(int64(behind))
+			f.load(20*time.Second, 500)
+			longest, taken := f.longestWait(func(s *fleetStrand) bool { return s.voters[0].server != spare }), f.ledBy(spare)-10
+			if t.Log(behind, longest, taken); behind == 0 && taken == 0 || behind > 0 && longest > 100*time.Millisecond {
+				t.Errorf("%v behind, it took %d strands, and a payment waited %v", behind, taken, longest)
+			}
+		})
+	}
 }

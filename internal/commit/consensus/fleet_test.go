@@ -48,6 +48,8 @@ type server struct {
 	vitals    *vitals.Monitor
 	// syncTime is what it tells its fellows of its disk, and lag what its link adds to each message.
 	syncTime, lag atomic.Int64
+	// line is the wait for its cores that it tells them of, and behind what is added to each append that it is sent.
+	line, behind atomic.Int64
 	// cost is how long it takes over a message.
 	cost atomic.Int64
 	dead atomic.Bool
@@ -139,8 +141,13 @@ func (v *fleetVoter) Post(out Message) {
 		f.sent[Kind(m)]++
 	}
 	f.mu.Unlock()
-	if !lost {
-		other.server.accept(v.server, func() { other.group.Receive(v.server.device, m) })
+	arrive := func() { other.server.accept(v.server, func() { other.group.Receive(v.server.device, m) }) }
+	switch behind := time.Duration(other.server.behind.Load()); {
+	case lost:
+	case behind > 0 && Kind(m) == "append":
+		time.AfterFunc(behind, arrive)
+	default:
+		arrive()
 	}
 }
 

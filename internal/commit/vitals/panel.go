@@ -358,11 +358,11 @@ func (p *Panel) HoldsUpWrites(now time.Time, leader ids.Device) bool {
 	return slow > forgiven
 }
 
-// Prefers reports whether this node's own rounds bear out that a rival outdoes the leader, or can relieve it. Either may be this node.
+// Prefers reports whether this node's own rounds bear out that a rival outdoes the leader. Either may be this node.
 func (p *Panel) Prefers(now time.Time, rival, leader ids.Device) (prefers bool) {
 	p.about(leader, func(place int) {
 		other := p.placeOf(rival)
-		prefers = other >= 0 && (p.compare(now, place, other, toAgree) > 0 || p.hasRoomFor(now, place, other))
+		prefers = other >= 0 && p.compare(now, place, other, toAgree) > 0
 	})
 	return prefers
 }

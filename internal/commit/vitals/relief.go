@@ -82,6 +82,15 @@ func (p *Panel) hasRoomFor(now time.Time, leader, rival int) bool {
 	return rivals != nil && leaders > uneven*rivals.GetMost()+clearlyOftener
 }
 
+// MayRelieve reports whether this node, too, finds that a rival has the time that a leader lacks.
+func (p *Panel) MayRelieve(now time.Time, rival, leader ids.Device) (may bool) {
+	p.about(leader, func(place int) {
+		other := p.placeOf(rival)
+		may = other >= 0 && p.hasRoomFor(now, place, other)
+	})
+	return may
+}
+
 // wouldKeep reports whether this node would hold a lead that it took, and not be outdone for some other slowness.
 func (p *Panel) wouldKeep(now time.Time, leader int) bool {
 	own, others := p.waits(now, p.self, leader, shortSpan)

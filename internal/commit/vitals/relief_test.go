@@ -20,7 +20,7 @@ func relieved(w *world, strands int, length time.Duration, lined func(place int,
 			n.panel.Worked(w.now, deviceAt(0), 300)
 		}
 		strand := &work[i%strands]
-		if strand.Add(w.now, 300); w.nodes[1].panel.Relieves(w.now, deviceAt(0), strand) && w.nodes[2].panel.Prefers(w.now, deviceAt(1), deviceAt(0)) {
+		if strand.Add(w.now, 300); w.nodes[1].panel.Relieves(w.now, deviceAt(0), strand) && w.nodes[2].panel.MayRelieve(w.now, deviceAt(1), deviceAt(0)) {
 			taken++
 		}
 		w.sleep(gap)
