@@ -330,8 +330,10 @@ func (s *Set) TakeRefused() (refused bool) {
 func (c *Conn) BusyUntil() time.Time { return c.busyUntil }
 
 // mayBeBarred reports whether the device is outside this relay, and has lately found one full.
+// If it learnt that by TCP, silence by UDP is likelier to be a firewall's.
 func (c *Conn) mayBeBarred(now time.Time) bool {
-	return !c.confirmed && !c.set.storage && now.Sub(c.set.barredAt) < timing.GiveUp
+	s := c.set
+	return !c.confirmed && !s.storage && now.Sub(s.barredAt) < timing.GiveUp && (c.stream != nil || !s.udpAt.Before(s.barredAt))
 }
 
 // awaitsRoom reports whether a ping would only take a payer's turn.
