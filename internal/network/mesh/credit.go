@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/relayconn"
 )
@@ -16,6 +17,21 @@ type fellowship struct {
 	clearAt time.Time
 	// levelAt is when one was last heard that is not catching up.
 	levelAt time.Time
+	// missing is the latest that was silent, absent or catching up, at missingAt. Two different ones last were at twoMissingAt.
+	missing                 ids.Device
+	missingAt, twoMissingAt time.Time
+}
+
+// noteMissing says that a quorum may have to do without the peer, if that is a fellow.
+func (p *peer) noteMissing(now time.Time) {
+	f := &p.mesh.fellowship
+	if p.mesh.directory.storing == 0 || !p.is().voter {
+		return
+	}
+	if p.id != f.missing && now.Sub(f.missingAt) < timing.GiveUp {
+		f.twoMissingAt = now
+	}
+	f.missing, f.missingAt = p.id, now
 }
 
 // noteFellow precedes the publishing of a packet's facts.
@@ -23,11 +39,14 @@ func (c *circuit) noteFellow(now time.Time) {
 	p, f := c.peer, &c.peer.mesh.fellowship
 	if p.facts.gaveUp() {
 		p.returnedAt = now
-	} else if c.Quorum && !p.isCatchingUp(now) {
-		f.levelAt = now
 	}
 	if !c.Quorum {
 		return
+	}
+	if p.isCatchingUp(now) {
+		p.noteMissing(now)
+	} else {
+		f.levelAt = now
 	}
 	if at := c.route.relay; at != nil && at.Jam(now) > 0 {
 		f.jammed = at
@@ -40,8 +59,10 @@ func (c *circuit) noteFellow(now time.Time) {
 func (p *peer) isCatchingUp(now time.Time) bool { return now.Sub(p.returnedAt) < timing.GiveUp }
 
 // entriesYield reports whether a fellow's entries should wait at a relay behind payments, which are committing without it.
+// If another is missing too, some strand may need this one for its quorum.
 func (p *peer) entriesYield(now time.Time) bool {
-	return p.isCatchingUp(now) && now.Sub(p.mesh.fellowship.levelAt) < timing.LineWait
+	f := &p.mesh.fellowship
+	return p.isCatchingUp(now) && now.Sub(f.levelAt) < timing.LineWait && now.Sub(f.twoMissingAt) > timing.GiveUp
 }
 
 // jam is how long every entry now waits at a relay. Only the host's own relays count, and only while no fellow is clear of

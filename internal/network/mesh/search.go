@@ -144,6 +144,7 @@ func (p *peer) findRoute(now time.Time) (route, bool) {
 }
 
 func (p *peer) endRound(now time.Time, hasRelays bool) {
+	p.noteMissing(now)
 	s := &p.search
 	if s.rounds++; s.since.IsZero() {
 		s.since = now
@@ -226,6 +227,9 @@ func (c *circuit) timedOut(now time.Time, pinged bool) (goOn bool) {
 	}
 	delay = max(delay, p.mesh.relays.Unread(now)) // the answer may be in this device's own socket
 	silence := c.Silence(now)
+	if silence > timing.LineWait+delay {
+		p.noteMissing(now)
+	}
 	if silence > timing.GiveUp+4*delay {
 		if c != p.current {
 			c.abandon()
