@@ -91,3 +91,18 @@ Those runs had 150 to 430 TCP connections where they were worst. A crowd that co
 None helps the first crowd, which is the test's, so none was kept. Nor did lowering the pace by the mean wait change one long crowd's goodput.
 
 **The ways of saying "busy" are all still there.** Those between devices are in released messages, which old peers send and expect.
+
+## What a second reader broke
+
+- **A firewall passed for a full relay.** A phone with only TCP that one relay had refused took the others' silence by UDP for refusals, and for 10 s dialled none. That silence now counts only if UDP has worked since the refusal.
+- **A returning voter's entries yielded though a quorum needed them.** Any fellow that was heard would do, and in a pool that one may share no strand with it. They now go first for 10 s after a second fellow was missing. So when several hosts return together, none yields. Both faults were found by reading, and are shown by unit tests only.
+- A write that had gone ahead and ends as `overloaded` is still reported as in doubt, since that is decided by its copies. A relay of a54737ec parses a ping that yields. Both were only read.
+
+**CI's pulse needs cores of its own.** Its devices are one process with two threads, and what decides is whether that stands still. The hosts' syncs took under 60 ms in every run.
+
+| Runs | The devices' longest stall, ms | TCP connections | Answered in the next 5 s |
+|---|--:|--:|--:|
+| Eight, two at a time on four cores with little else | 4 to 128 | 0 or 1 | 98 to 100% |
+| Eight, beside builds and tests that filled those cores | 261 to 2,649 | 5 to 575 | 27 to 100%, and three under 70% |
+
+One of the first had its data in memory. Two of them failed the step's check that a collapse had TCP in it, [which was changed](changed-tests.md#full-links).

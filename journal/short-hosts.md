@@ -53,3 +53,15 @@ A throwaway patch made each step of one host's loop spin for 0.7 ms, among three
 
 So the figure tells a short host from its fellows, and the moves slow down. **But these runs show no gain.** All payments were answered in both, and a host that is slow in every step pays nearly as much to follow as to lead.
 Such a host goes on giving up a strand every second or two for as long as it has a line a third of the time.
+
+## What a second reader broke
+
+**A voter that was behind kept trying to relieve its leader.** One that has just returned has the most time to spare. Its fellows held their logs still for it, and then the leader began a handover, but it never took a strand. With its appends 1 s late, the longest payment took 320 to 360 ms in place of 60. Relief is now backed only for a voter that has all that is committed.
+
+Single runs of the six hosts, before that change, showed no flapping:
+
+| Case | Elections |
+|---|---|
+| Two short hosts | 20 in the first minute, and none in the next 40 s, when every payment was good |
+| All at three quarters of their capacity, or over it | None in 80 s |
+| A host returns after 40 s | 5 in 45 s |
