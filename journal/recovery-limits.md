@@ -191,6 +191,8 @@ The only other way is to prevent the first run, by having an admission wait for 
 A rewrite of that held the board's lock throughout. It now only gathers the records there: 0.16 s of 0.27, in one run on busy cores. Receipts for marks still wait for the file, about once a day. A relay that strangers fill in the worst order can hold 128 MB more than before.
 Smaller lists were weighed and not built. A voter can't tell which devices every admin knows, and one list for all of a strand's voters would need a publisher that outlives each of them. A deleted strand's list still stays for 400 days.
 
+**A second reader,** a model, broke none of this. On the real programs `recover` stopped for a dead relay, wiped relays, and a relay or voters of a54737ec, and went on with the `--lost` that it named, or with the members' names. That included a new device with a backup and a key. With sound relays it went on unasked. The refusal comes only after the wait for silent voters, which took 90 s. A full relay was not tried.
+
 ## A thief who keeps the old majority running
 
 A member that has not yet followed opens the admin's link, and its voters answer that this admin has been removed. That is also what it hears when a former admin sends it a link while the true strand works, and [refusing that](consent.md#who-can-say-that-a-recovery-is-true) is what keeps its writes from that admin.
