@@ -8,11 +8,9 @@ def expected_to_fail(what; holds): "\(if holds // false then "passed this time" 
 input
 | .phases as [$pulse, $after]
 | ($pulse.rest.answered_share >= 0.99) as $recovered
-# One miss among its 90 payments is under 99%, but no collapse.
-| ($pulse.rest.answered_share < 0.9) as $collapsed
 | demand("the audit of \(.audited_replicas) replicas is clean"; .violations == 0 and .audited_replicas > 0),
   demand("the pulse was an overload, with \($pulse.all.goodput_share) of it goodput"; ($pulse.all.goodput_share | numbers) < 0.9),
-  demand("any collapse had TCP in it, with \($pulse.costs.relay.tcp_accepted) connections"; ($collapsed | not) or $pulse.costs.relay.tcp_accepted > 0),
+  demand("any collapse had TCP in it, with \($pulse.costs.relay.tcp_accepted) connections"; $recovered or $pulse.costs.relay.tcp_accepted > 0),
   demand("it did not outlast its load, with \($pulse.rest.answered_share) answered at once"; $pulse.rest.answered_share >= 0.7),
   demand("payments are answered again in the end, with a share of \($after.all.answered_share)"; $after.all.answered_share >= 0.95),
   expected_to_fail("nearly all are as soon as the pulse ends, namely \($pulse.rest.answered_share)"; $recovered)

@@ -807,7 +807,7 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | Test | Why | Verdict |
 |---|---|---|
 | `TestThinRelaysRecoverOnceAPeakHasPassed` has relays of 110 kB a second, not 125 | It had not failed. But 0.54 to 0.64 of its peak now paid in time, and at 0.7 it says that the peak is too light. Four runs gave 0.55 to 0.60. Its loads and limits are the same | As strict. The fault is harsher, and it must recover as soon and as fully. The ceiling of 0.7 only checks the set-up, and the floor of 0.3 is now harder to meet |
-| CI's `pulse` demands that any collapse had TCP in it. A collapse is now under 90% answered, not under 99%. And 95% must be answered in the end, not just one | It checked the set-up, when runs gave 8% or 99% and phones always turned to TCP. Now they seldom do, so it failed 2 quiet runs of 8, for one and two misses in 92, though the step says that 99% is only reported. One TCP connection would have passed both. **So 90 to 99% with no TCP now passes, and did not.** The floor of 70%, the load and the times are the same | PENDING |
+| CI's `pulse` demands that any collapse had TCP in it. A collapse is now under 90% answered, not under 99%. And 95% must be answered in the end, not just one | It checked the set-up, when runs gave 8% or 99% and phones always turned to TCP. Now they seldom do, so it failed 2 quiet runs of 8, for one and two misses in 92, though the step says that 99% is only reported. One TCP connection would have passed both. **So 90 to 99% with no TCP now passes, and did not.** The floor of 70%, the load and the times are the same | **Looser, and restored:** the line is at 99% again. Runs that the old check failed would have passed, and the stricter 95%, which stays, is about another phase. So until those misses are mended, the step may fail as those two runs did |
 | The fleet of `consensus` can give a server a line for its cores, and delay the appends to it. The test of relief asks `MayRelieve`, which was part of `Prefers` | Both are off in the earlier tests, and no assertion changes | PENDING |
 
 ## Deleting a strand, and the wallet
