@@ -94,3 +94,29 @@ A machine that is resumed from a snapshot may give one number to two stems, and 
 
 A phone that had only visited a host counted that as heard, but had no stamp from it. So any old call of the host's that a relay replayed was fresh, and the phone's payment went into a dead session.
 Such a call is now fresh only for a minute (`TestAHostsOldCallIsNotFreshToAPhoneThatHasOnlyVisitedIt`).
+
+## What a second reader broke
+
+| Fault | Now |
+|---|---|
+| On a direct path, the reset that follows a wrong hash was ignored, since nothing but data was taken there. The sender's next entries went into a dead session | A reset is taken there too, unless the device hides its address (`TestVotersThatDisagreeOnAStemBeginANewSession`) |
+| A relay that was short of processor time made echoes, which it had shed first of all while they came from hosts | It makes none while it sheds bulk (`TestARelayThatShedsBulkMakesNoEcho`) |
+
+Reading found no way to a wrong expansion of a voter's stem, short of a collision of the hash. A visit's stem has no hash. To differ, it would take two copies of a phone's memory from between a knock and its first message, which write to different strands within the visit's 10 s.
+One guest can fill a relay's 1,024 places for echoes, and so deny them to others. Both are left.
+`cold --profile lte`, side by side with 300 samples, had a p99 of 273 ms at 7940fab8, and 271 with these changes.
+
+**Not solved: `nat --storage 1 --crowd 20 --watch 2s` on four cores of a machine with a load of 80 to 170.** The newer build, 45b38675 with or without the two fixes, has the whole day's changes.
+
+| Runs that failed | 7940fab8 | Newer |
+|---|--:|--:|
+| Taking turns | 0 of 6 | 1 of 6 |
+| Side by side, on the same cores | 2 of 9 | 5 of 9 |
+| Of all those, with 15 s and no verdict | 0 | 2 |
+
+So slow fallbacks are not new: the older build took up to 3.9 s. There are too few runs to say that they have become likelier, or that they haven't.
+Traces of starved runs show one cause, in code that has not changed. A stall of 2 to 4 s becomes a path's first round trip, and the next resend then waits over 4 s.
+
+The wait of 15 s came three more times in about 30 smaller runs, which were not tried with the older build. It hit payments after a cut, or in the closing race.
+In the one run with a trace, all of one device's payments from its cut onwards got no verdict, while the others' did. It took the leader to be there throughout, yet none of its checks reached the leader's seat.
+A lost waking of the leader was the first guess, but 3,000 bursts with no cut, each followed by silence, showed none.
