@@ -102,7 +102,7 @@ func (h *head) runOverhaul(j *job, env programs.Env) (*wire.Verdict, error) {
 			return nil, err
 		}
 		return h.concludeProgram(j, o.outcome)
-	case o.Needs() > 0 && !h.disksHold(h.inUse()+maxStride): // other strands have taken it since
+	case o.Needs() > 0 && h.hasLostRoom(j, env.Caps):
 		j.tried.want = o.result.want
 		return h.refuseForRoom(j)
 	default:
@@ -190,6 +190,12 @@ func (s *Sequencer) askForRoom(o *overhaul, allowed caps.Set, most uint32) {
 	default:
 		o.result.noRoom = s.lacksDisk(&o.result, true)
 	}
+}
+
+// hasLostRoom reports whether other writes, of this strand or another, have taken what [Sequencer.askForRoom] found.
+func (h *head) hasLostRoom(j *job, allowed caps.Set) bool {
+	most := min(j.maxPages, h.roomFor(allowed), h.ownRoom())
+	return !h.disksHold(h.inUse()+maxStride) || h.inUse()+h.overhaul.Needs() > max(h.writer.Size(), most)
 }
 
 func megabytes(count uint32) string { return fmt.Sprintf("%.0f MB", float64(count)*pages.Size/1e6) }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/quota"
+	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
@@ -413,5 +415,48 @@ func TestARestoreInPartsOutlastsAChangeOfLeaderAndACommit(t *testing.T) {
 	}
 	if sent[1] >= sent[0] || sent[2] < sent[0] {
 		t.Error("the attempts sent", sent, "parts")
+	}
+}
+
+// Voters refuse an entry that takes a strand far past their room, and would do so under every later leader.
+func TestAnOverhaulStopsIfOtherWritesTakeItsRoom(t *testing.T) {
+	room := &grantingRoom{most: 1650}
+	w := newSite(t, func(o *Options) { o.Room = room })
+	migration := w.submit("CREATE TABLE more AS SELECT zeroblob(5000000)")
+	w.untilCopying()
+	w.committed = func() {
+		if size := w.s.Replica.Pages().Count(); size > w.s.roomFor(caps.Of(caps.Admin)) {
+			t.Fatal("the strand has grown to", size, "pages")
+		}
+	}
+	paid := w.await(w.submit("INSERT INTO pay(note) VALUES (zeroblob(600000))")).GetFailure()
+	if migrated := w.await(migration).GetFailure(); !paid.Is(failure.DiskFull) && !migrated.Is(failure.DiskFull) || paid != nil && migrated != nil {
+		t.Error("the payment got", paid, "and the migration", migrated)
+	}
+}
+
+func TestAnOverhaulKeepsASearchIndexInQuarantine(t *testing.T) {
+	w, ctx, path := newSite(t, nil), t.Context(), filepath.Join(t.TempDir(), "export.db")
+	head, err := w.s.Replica.Head()
+	w.check(err)
+	defer head.Release()
+	w.check(engine.Export(ctx, head, path))
+	db, err := sqlite3.Open(path)
+	w.check(err)
+	w.check(errors.Join(fts5.Register(db), db.Exec(`CREATE TABLE copy AS SELECT * FROM chat;
+		CREATE VIRTUAL TABLE found USING fts5(body, content='', prefix=2); INSERT INTO found(found, rank) VALUES ('secure-delete', 1);
+		INSERT INTO found(rowid, body) VALUES (1, 'one'), (2, 'two'); INSERT INTO found(found, rowid, body) VALUES ('delete', 1, 'one')`), db.Close()))
+	file, err := engine.OpenRestoreFile(ctx, path, engine.TempSpace{Dir: t.TempDir()})
+	w.check(err)
+	defer file.Close()
+	file.PartBytes = 64 << 10
+	program, err := file.Program(ctx, head, head.Position)
+	w.check(err)
+	w.check(errors.Join(file.SendParts(program, nil, w.run), w.run(program)))
+	if f := w.await(w.submit("SELECT rowid FROM found('two')")).GetFailure(); !strings.Contains(f.GetMessage(), "the search index found may hold") {
+		t.Error("a search got", f)
+	}
+	if f := w.await(w.submit("INSERT INTO found(found) VALUES ('delete-all'); SELECT rowid FROM found('two'); SELECT count(*) FROM copy")).GetFailure(); f != nil {
+		t.Error("its cure got", f)
 	}
 }

@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"io"
 
@@ -79,7 +78,7 @@ func (f *file) forgetWritten() {
 }
 
 // schemaCookie is the base's count of schema changes. It is comparable only along one history.
-func (f *file) schemaCookie() uint32 { return binary.BigEndian.Uint32(f.first[40:]) }
+func (f *file) schemaCookie() uint32 { return word(&f.first, cookieField) }
 
 // keepChangeCounter undoes SQLite's count of commits, which it raises once after each lock and which nothing here reads.
 // A quiet strand's every payment would otherwise change page 0. The header has it twice, and the two must stay equal.

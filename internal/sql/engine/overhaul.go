@@ -260,7 +260,7 @@ func (o *Overhaul) finishDraft() error {
 		err := c.runSystem(func(programs.System) error {
 			return c.guard(context.Background(), func() error {
 				_, err := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, false)
-				err = cmp.Or(err, c.readyFor(true), o.mergeCounters(c), c.exec("PRAGMA writable_schema = ON"))
+				err = cmp.Or(err, c.readyFor(true), o.mergeCounters(c), o.moveSuspects(c), c.exec("PRAGMA writable_schema = ON"))
 				for _, root := range o.newRoots {
 					err = cmp.Or(err, c.exec(`UPDATE main.sqlite_schema SET rootpage = ? WHERE rowid = ?`, int64(o.places[root.number]), root.row))
 				}
@@ -270,6 +270,22 @@ func (o *Overhaul) finishDraft() error {
 		o.spill.count = c.file.count
 		return asFault(err)
 	})
+}
+
+// moveSuspects follows the roots that move, since the quarantine knows its objects by those.
+func (o *Overhaul) moveSuspects(c *conn) error {
+	list, err := c.suspects()
+	hasMoved := func(s suspect) bool { return o.isMoved.has(uint32(s.root)) }
+	var moved []suspect
+	for _, s := range list {
+		if hasMoved(s) {
+			moved = append(moved, suspect{int64(o.places[s.root]), s.kind, s.reason})
+		}
+	}
+	if moved == nil {
+		return err
+	}
+	return c.replaceSuspects(hasMoved, moved...)
 }
 
 // Redate follows the switch, which took a position. The program has dated the counters that it lost by its snapshot.

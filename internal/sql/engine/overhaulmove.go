@@ -308,6 +308,9 @@ func (o *Overhaul) Switch() error {
 			copy(first[freeCount+4:parkedField], roots[i][freeCount+4:])
 			copy(first[fileHeader:], roots[i][fileHeader:])
 		}
+		if cookie := w.conn.file.schemaCookie(); word(first, cookieField) == cookie { // an IndexBuild has seen none of its rows
+			setWord(first, cookieField, cookie+1)
+		}
 		o.parkReplaced()
 		w.conn.close()
 		if w.conn, w.tables[AnyTable] = nil, struct{}{}; w.steps != nil {

@@ -17,7 +17,7 @@ import (
 
 // Offsets in the header, and in a trunk.
 const (
-	sizeField                                                  = 28
+	sizeField, cookieField                                     = 28, 40
 	parkedField, lastParkedField, doneField, totalField, proof = 72, 76, 80, 84, 88
 	spareEnd                                                   = 92
 	nextTrunk, leafCount, firstLeaf                            = 0, 4, 8
