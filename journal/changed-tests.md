@@ -780,8 +780,8 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 
 | Test | Why | Verdict |
 |---|---|---|
-| `TestARestoreCarriesMoreRowsThanOneTransactionDoes` demands the restore, its rows and a sound database | It was expected to fail, and its fault is gone. Its data is the same | PENDING |
-| `strandlab sizes` waits in each chore until the old pages have been cleared. Its chore `drop-in-steps` is gone, and its test runs `drop-table` in its place | It compared replicas while entries without a commit were still changing them, and reported that. The comparison is the same | PENDING |
+| `TestARestoreCarriesMoreRowsThanOneTransactionDoes` demands the restore, its rows and a sound database | It was expected to fail, and its fault is gone. Its data is the same | Stricter: it used to demand only the refusal |
+| `strandlab sizes` waits in each chore until the old pages have been cleared. Its chore `drop-in-steps` is gone, and its test runs `drop-table` in its place | It compared replicas while entries without a commit were still changing them, and reported that. The comparison is the same | As strict: the same chores are compared, and the wait has the chore's deadline. The deleted chore was a workaround that the manual no longer gives |
 
 ### The lab's admins and missing lists
 

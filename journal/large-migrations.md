@@ -96,6 +96,16 @@ Dropping it took 2.7 s in the first run, and clearing it 11 s more.
 - **Pages came sooner than the leader's disk took them.** On a loaded machine its peak was 366 MB, and once its own snapshot expired, which ended the tenure. A step now waits while over 21 MB are unsaved.
 - **The voters took a busy leader for a slow one,** twice in one migration, which then started over. They spare a leader for a second after each entry that tells of long work, and those came exactly once a second. They now come every 0.4 s. A leader that is slower by 250 ms still loses its place, as it should for the payments' sake.
 
+## What a second reader broke
+
+Each was found by reading, and has a test that failed. All three lie where a switch passes by something that an ordinary commit goes through.
+
+- **A corrupt index.** An [index that is built beside the writes](../internal/sql/engine/indexbuild.go) learns of rows from SQLite's hook, and gives up if the schema's cookie changes. An overhaul such as `CREATE TABLE IF NOT EXISTS …; UPDATE …` did neither, so the index committed with the old values. The switch now always changes the cookie.
+- **A strand past its quota.** Room was asked for once, and payments could take it while the pages were written. The rest then went past the quota, or 8 GiB, and voters refuse entries that go far past. Each step now looks again.
+- **A lost quarantine.** Its list knows objects by their root pages, and the move gives new roots other numbers. So a search index that a large restore had put in quarantine could be used. The list now moves with them.
+
+Nothing else gave way in 1,235 random migrations on 300 random schemas, among random writes and crashes, against plain SQLite in the order of the positions (`TestOverhaulsAmongOtherWritesMatchPlainSQLite`, with `-overhauls 300`). That test also looks for deleted text in the pages. On real processes, with a table of 48 MB, phones of a54737ec paid and followed while the leader was killed in writing and in clearing, and no payment was lost.
+
 ## What is left
 
 - Writes to the rebuilt table itself wait for all of it. Carrying them over needs to know how a new row follows from an old one, which SQL in general doesn't say.
