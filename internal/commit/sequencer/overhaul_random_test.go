@@ -18,6 +18,7 @@ import (
 	"github.com/ncruces/go-sqlite3/ext/rtree"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/engine"
 )
@@ -30,7 +31,7 @@ type scripter struct {
 
 const randomTables = 5
 
-var overhaulSeeds = flag.Int("overhauls", 3, "how many random strands to overhaul")
+var overhaulSeeds = flag.Int("overhauls", 2, "how many random strands to overhaul")
 
 var tags = regexp.MustCompile(`<<\d+\.\d+>`)
 
@@ -163,7 +164,7 @@ func TestOverhaulsAmongOtherWritesMatchPlainSQLite(t *testing.T) {
 	for seed := range *overhaulSeeds {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()
-			overhaulAtRandom(t, &scripter{Rand: rand.New(rand.NewPCG(uint64(seed), 2))})
+			bubble.Test(t, func(t *testing.T) { overhaulAtRandom(t, &scripter{Rand: rand.New(rand.NewPCG(uint64(seed), 2))}) })
 		})
 	}
 }

@@ -40,17 +40,6 @@ const rebuild = `CREATE TABLE new(id INTEGER PRIMARY KEY AUTOINCREMENT, author N
 // referring also has the accounts' keys checked.
 var referring = "PRAGMA foreign_keys = OFF;" + strings.Replace(rebuild, "NOT NULL", "NOT NULL REFERENCES account", 1)
 
-var overhauls = map[string]string{
-	"rebuild":  referring,
-	"drop":     "CREATE TABLE copy AS SELECT * FROM chat; DROP TABLE chat; DROP TABLE copy; DROP TABLE wide",
-	"column":   "ALTER TABLE chat DROP COLUMN old; UPDATE chat SET body = upper(body) WHERE id % 3",
-	"in place": "CREATE VIEW v AS SELECT 1; UPDATE chat SET old = replace(old, 'hushed', 'public'); UPDATE chat SET body = body || body WHERE id < 130; REINDEX",
-	"reuse": `CREATE TABLE k(body, id, PRIMARY KEY(body, id)) WITHOUT ROWID; INSERT INTO k SELECT body, id FROM chat; DROP TABLE chat;
-		CREATE TABLE a(x); CREATE TABLE b AS SELECT * FROM k; SAVEPOINT s; DELETE FROM k; INSERT INTO a SELECT body || 'hushed' FROM b; ROLLBACK TO s; ANALYZE`,
-	"rename": "ALTER TABLE pay RENAME TO paid; ALTER TABLE paid RENAME TO pay; ALTER TABLE chat RENAME TO talk; ALTER TABLE talk DROP COLUMN old",
-	"search": `CREATE VIRTUAL TABLE found USING fts5(body); INSERT INTO found SELECT body FROM chat; DROP TABLE chat`,
-}
-
 // site is a strand whose entries commit one by one, under a leader that can crash.
 type site struct {
 	*soleLeader
@@ -208,51 +197,77 @@ func (w *site) plainly(raw []byte, script string) (digest string, payments int64
 
 const payment = "INSERT INTO pay(payer, note) VALUES (1, randomblob(3000)); UPDATE account SET balance = balance + 1"
 
+func TestAnOverhaulIsAtomicWhileItRebuilds(t *testing.T) { isAtomicAtEveryEntry(t, referring, false) }
+
+func TestAnOverhaulIsAtomicWhileItDrops(t *testing.T) {
+	isAtomicAtEveryEntry(t, "CREATE TABLE copy AS SELECT * FROM chat; DROP TABLE chat; DROP TABLE copy; DROP TABLE wide", false)
+}
+
+func TestAnOverhaulIsAtomicWhileItDropsAColumn(t *testing.T) {
+	isAtomicAtEveryEntry(t, "ALTER TABLE chat DROP COLUMN old; UPDATE chat SET body = upper(body) WHERE id % 3", false)
+}
+
+func TestAnOverhaulIsAtomicWhileItUpdatesInPlace(t *testing.T) {
+	isAtomicAtEveryEntry(t, "CREATE VIEW v AS SELECT 1; UPDATE chat SET old = replace(old, 'hushed', 'public'); UPDATE chat SET body = body || body WHERE id < 130; REINDEX", true)
+}
+
+func TestAnOverhaulIsAtomicWhileItReusesPages(t *testing.T) {
+	isAtomicAtEveryEntry(t, `CREATE TABLE k(body, id, PRIMARY KEY(body, id)) WITHOUT ROWID; INSERT INTO k SELECT body, id FROM chat; DROP TABLE chat;
+		CREATE TABLE a(x); CREATE TABLE b AS SELECT * FROM k; SAVEPOINT s; DELETE FROM k; INSERT INTO a SELECT body || 'hushed' FROM b; ROLLBACK TO s; ANALYZE`, true)
+}
+
+func TestAnOverhaulIsAtomicWhileItRenames(t *testing.T) {
+	isAtomicAtEveryEntry(t, "ALTER TABLE pay RENAME TO paid; ALTER TABLE paid RENAME TO pay; ALTER TABLE chat RENAME TO talk; ALTER TABLE talk DROP COLUMN old", true)
+}
+
+func TestAnOverhaulIsAtomicWhileItFillsASearchIndex(t *testing.T) {
+	isAtomicAtEveryEntry(t, `CREATE VIRTUAL TABLE found USING fts5(body); INSERT INTO found SELECT body FROM chat; DROP TABLE chat`, false)
+}
+
 // Every entry leaves a sound database with the old rows or the new, whenever the leader crashes, while payments take and free pages.
-func TestAnOverhaulIsAtomicAtEveryEntry(t *testing.T) {
-	for name, script := range overhauls {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w, random := newSite(t, nil), rand.New(rand.NewPCG(1, uint64(len(script))))
-			raw, _ := w.file()
-			before, _ := w.plainly(raw, "")
-			after, _ := w.plainly(raw, script)
-			switched, wasParked, entries := false, false, 0
-			w.committed = func() {
-				raw, progress := w.file()
-				now, _ := w.plainly(raw, "")
-				if switched = switched || now == after; now != after && (switched || now != before) {
-					t.Fatalf("an entry has left other rows than plain SQLite would: %+v", progress)
+// On the real clock, a slow machine would get more entries of progress, and so more checks and more crashes, without end.
+func isAtomicAtEveryEntry(t *testing.T, script string, usesPayments bool) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		w, random := newSite(t, nil), rand.New(rand.NewPCG(1, uint64(len(script))))
+		raw, _ := w.file()
+		before, _ := w.plainly(raw, "")
+		after, _ := w.plainly(raw, script)
+		switched, wasParked, entries := false, false, 0
+		w.committed = func() {
+			raw, progress := w.file()
+			now, _ := w.plainly(raw, "")
+			if switched = switched || now == after; now != after && (switched || now != before) {
+				t.Fatalf("an entry has left other rows than plain SQLite would: %+v", progress)
+			}
+			entries, wasParked = entries+1, wasParked || progress.Parked > 0
+		}
+		migration, paid := w.submit(script), int64(0)
+		for life := 1; !switched || w.progress() != (engine.Progress{}); life += 1 + life/2 {
+			for entries = 0; entries < life && (!switched || w.progress() != (engine.Progress{})); {
+				if random.IntN(3) > 0 {
+					w.step()
+				} else if f := w.await(w.submit(payment)).GetFailure(); f == nil {
+					paid++
+				} else if !usesPayments {
+					t.Fatal("a payment got", f)
 				}
-				entries, wasParked = entries+1, wasParked || progress.Parked > 0
 			}
-			migration, paid := w.submit(script), int64(0)
-			for life := 1; !switched || w.progress() != (engine.Progress{}); life += 1 + life/2 {
-				for entries = 0; entries < life && (!switched || w.progress() != (engine.Progress{})); {
-					if random.IntN(3) > 0 {
-						w.step()
-					} else if f := w.await(w.submit(payment)).GetFailure(); f == nil {
-						paid++
-					} else if name != "in place" && name != "reuse" && name != "rename" { // which use the payments' table
-						t.Fatal("a payment got", f)
-					}
-				}
-				w.crash()
-				delete(w.answers, migration)
-				w.send(migration, script, 0)
-			}
-			if v := w.await(migration); v.GetFailure() != nil || !wasParked {
-				t.Fatal("the verdict is", v, "and pages were parked:", wasParked)
-			}
-			raw, _ = w.file()
-			if _, payments := w.plainly(raw, ""); payments != paid {
-				t.Error(payments, "payments are there, of", paid)
-			}
-			if bytes.Contains(raw, []byte("hushed")) {
-				t.Error("deleted text is still in a page")
-			}
-		})
-	}
+			w.crash()
+			delete(w.answers, migration)
+			w.send(migration, script, 0)
+		}
+		if v := w.await(migration); v.GetFailure() != nil || !wasParked {
+			t.Fatal("the verdict is", v, "and pages were parked:", wasParked)
+		}
+		raw, _ = w.file()
+		if _, payments := w.plainly(raw, ""); payments != paid {
+			t.Error(payments, "payments are there, of", paid)
+		}
+		if bytes.Contains(raw, []byte("hushed")) {
+			t.Error("deleted text is still in a page")
+		}
+	})
 }
 
 // untilCopying returns once some of an overhaul's pages are in the strand.
