@@ -823,3 +823,9 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | Change | Verdict |
 |---|---|
 | In `TestNoRouteCallsAnOrdinaryEndInternal`, the step that forgets the strand also ends if it is already gone. On an overloaded machine it once got `not_found` for a minute. By reading, the removed host had deleted its copy first; a pause of 3 s did not reproduce that. What each route may answer is unchanged | PENDING |
+
+## Overhauls, read a second time
+
+| Test | Why | Verdict |
+|---|---|---|
+| `TestAnOverhaulIsAtomicAtEveryEntry` became seven tests, `TestAnOverhaulIsAtomicWhile…`, on the virtual clock | It never ended under the race detector. A waiting overhaul makes an entry every 0.2 or 0.4 s, and checking each took longer than that, so the line of entries grew at every step. Its scripts, seeds, crashes and checks are the same | PENDING |
