@@ -38,3 +38,12 @@ The aim for five was under 130. Collecting garbage four times as often, from the
 
 - A device remembers a pool's later voters only in its own records, and each creation has a new device. So a browser trusts an old address as far as a new phone does.
 - A browser makes only keys that can't `recover`.
+
+## What a second reader broke
+
+All were in the wallet, for a tab that closes halfway.
+
+- A paper key was enrolled only once its dialog was closed. A member who wrote it down and closed the tab had a key that didn't work. It is now enrolled while it is shown, and the dialog says when it works.
+- Once a return had reached one circle, a reload hid the form for the key, so the lost wallet went on paying in the rest. The form now stays until a return has finished.
+- A circle that lacked its migration only showed an error. Its founder's wallet now finishes it.
+- A circle that was started while the page was still opening could be opened twice, which cut short the naming of its device.

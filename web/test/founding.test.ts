@@ -76,3 +76,44 @@ void test('a founder is warned before she removes her computer, and a spare link
   const again = await Wallet.visit(ada.phone, link)
   await again.shows('#toast', /in that circle already/)
 })
+
+void test('a tab that closes halfway loses neither a new circle, nor a paper key, nor the way back', async t => {
+  const phone = await Phone.start(t)
+  // A schema that fails, at the first visit, leaves the circle as a tab does that closes just before its migration.
+  await phone.context.addInitScript(pool => {
+    if (location.protocol !== 'http:' || localStorage.getItem('visited')) return
+    localStorage.setItem('visited', 'yes')
+    const real = fetch, settings = { pool, can: 'read', schema: 'DELETE FROM nowhere' }
+    window.fetch = (what, how) => what === 'circles.json' ? Promise.resolve(Response.json(settings)) : real(what, how)
+  }, pool)
+  const ada = await Wallet.visit(phone, url)
+  await ada.tap('New circle')
+  await ada.page.getByLabel('The circle’s name').fill('Band')
+  await ada.page.getByLabel('What members will call you').fill('Ada')
+  await ada.tap('Start it')
+  await ada.shows('#toast', /may or may not/)
+  await ada.page.reload()
+  await ada.page.waitForURL(/Band/)
+  await ada.shows('#freshness', /^Up to date/)
+
+  await ada.tap('Make a paper key')
+  await ada.tap('Make it')
+  await ada.shows('#invitation', /Your paper key works/)
+  const key = await ada.page.locator('#invitation textarea').inputValue()
+  await ada.page.close()
+
+  const next = await Wallet.visit(await Phone.start(t), url)
+  async function comeBack() {
+    await next.page.getByLabel('Paper key', { exact: true }).fill(key)
+    await next.tap('Come back')
+    await next.shows('#question', /back in Band/)
+  }
+  await comeBack()
+  await next.page.reload()
+  await next.page.waitForURL(/circle=/)
+  await next.shows('#return h2', 'Finish coming back')
+  await comeBack()
+  await Promise.all([next.page.waitForEvent('load'), next.tap('Go on')])
+  await next.shows('#freshness', /^Up to date/)
+  await next.shows('#return', '')
+})

@@ -3,7 +3,7 @@
 import { open, StrandlineError, type Device, type Statement, type Write } from 'strandline'
 import { offerAlerts } from './alerts.js'
 import { parseAmount } from './amount.js'
-import { circle, followLink, goTo, nameThisBrowser, offerCircles } from './circles.js'
+import { circle, finishCircle, followLink, goTo, nameThisBrowser, offerCircles } from './circles.js'
 import { letBackIn, removeDevice } from './devices.js'
 import { $, setText } from './dom.js'
 import { agreed, ask, complain, onSubmit, showLink, toast, wordsFor } from './forms.js'
@@ -70,6 +70,7 @@ function watchLedger() {
       if (error.code === 'not_found' || wasWiped()) return startOver()
       state.removed = error.code === 'removed'
       lose(wordsFor(error))
+      if (error.code === 'sql') finishCircle(device).catch(console.warn)
       if (!state.removed) setTimeout(watchLedger, 5000)
       else if (!state.ledger) $('#waiting').after(Object.assign($('#leave'), { hidden: false }))
     },
@@ -191,7 +192,7 @@ async function start() {
   circles.catch(console.warn)
   if (!membership) {
     const [first] = await circles
-    if (first && !location.hash && !location.search) return goTo(first.name)
+    if (first && !location.hash && !location.search && $('#create').hidden) return goTo(first.name) // or it is still being started
     await welcome(device)
     void nameThisBrowser(device)
     offerCircles().catch(console.warn)

@@ -1,8 +1,8 @@
 // A member's circles. Each has a device of its own, and the page's address says which one it shows.
 
 import { devices, draftRecoveryKeyForAll, joinAll, open, recoveryKeyForAll, type Device, type StrandOutcome } from 'strandline'
-import { $, h, isolated } from './dom.js'
-import { agreed, onSubmit, showLink, toast } from './forms.js'
+import { $, h, isolated, setText } from './dom.js'
+import { agreed, onSubmit, showLink, toast, wordsFor } from './forms.js'
 
 export const circle = new URLSearchParams(location.search).get('circle') ?? 'default'
 
@@ -39,11 +39,18 @@ export function nameThisBrowser(device: Device) {
   return device.nameDevice(`Wallet on ${system}`).catch(console.warn)
 }
 
+const migrations = async () => [{ name: '001_ledger.sql', sql: (await settings).schema }]
+
+/** Gives a circle its tables, if the tab that was starting it closed first. */
+export async function finishCircle(device: Device) {
+  if (circle.startsWith('own ')) await device.migrate(await migrations())
+}
+
 /** A name stays with its device, so that a second try finishes the same circle. */
 async function create(name: string, as: string) {
-  const { pool, schema, can } = await settings, device = open({ name: `own ${name}` })
+  const { pool, can } = await settings, device = open({ name: `own ${name}` })
   try {
-    await device.create(name, { pool, as, defaultCan: can, migrations: [{ name: '001_ledger.sql', sql: schema }] })
+    await device.create(name, { pool, as, defaultCan: can, migrations: await migrations() })
     await nameThisBrowser(device)
   } finally {
     device.close()
@@ -56,22 +63,44 @@ const namesOf = (strands: StrandOutcome[]) => strands.map(({ strand, name }) => 
 async function makePaperKey() {
   if (!await agreed('Make a paper key?', 'It brings you back to your circles if this browser is lost, even to those that you join later. Any earlier key stops working.', 'Make it')) return
   const draft = await draftRecoveryKeyForAll() // shown first, so that the member has it whatever becomes of the rest
-  await showLink('Your paper key', 'Write it down, and keep it away from this device. Whoever has it can spend your balances. It works once.', draft)
-  const lacking = (await recoveryKeyForAll(draft)).strands.filter(({ done }) => !done)
-  toast(lacking.length ? `The key doesn’t work yet in ${namesOf(lacking)}. Keep any earlier one too: the wallet keeps trying while it is open.` : 'Your paper key works.')
+  const advice = 'Write it down, and keep it away from this device. Whoever has it can spend your balances. It works once.'
+  const shown = showLink('Your paper key', `${advice} Keep this open until it is ready.`, draft)
+  // This doesn't wait for the dialog, since a member who has written the key down may just close the tab.
+  const outcome = await recoveryKeyForAll(draft).then(({ strands }) => {
+    const lacking = strands.filter(({ done }) => !done)
+    return lacking.length ? `The key doesn’t work yet in ${namesOf(lacking)}. Keep any earlier one too: the wallet keeps trying while it is open.` : 'Your paper key works.'
+  }, (error: unknown) => `The key may not work, so keep any earlier one, and make another. ${wordsFor(error)}`)
+  if ($<HTMLTextAreaElement>('#invitation textarea').value === draft) setText('#invitation p', `${advice} ${outcome}`)
+  await shown
+  toast(outcome)
+}
+
+// A return that is cut short may have reached only some circles, and the lost wallet can still pay in the rest.
+if (localStorage.getItem('returning')) {
+  setText('#return h2', 'Finish coming back')
+  $('#create').after($('#return'))
 }
 
 async function comeBack(recoveryKey: string) {
-  const { strands, unfinished } = await joinAll((await settings).pool, { recoveryKey })
+  const isFirstTry = !localStorage.getItem('returning')
+  localStorage.setItem('returning', 'yes')
+  const { strands, unfinished } = await joinAll((await settings).pool, { recoveryKey }).catch((error: unknown) => {
+    if (isFirstTry) localStorage.removeItem('returning') // it has found no circle
+    throw error
+  })
   const back = strands.filter(({ done }) => done), refused = strands.filter(({ done }) => !done)
   if (unfinished) {
     toast(`${back.length ? `You are back in ${namesOf(back)}, but some` : 'Your'} circles can’t be reached just now. Try again with the same key.`)
     return false
   }
   const ended = refused.length ? ` The key has been used or has ended in ${namesOf(refused)}: ask an admin there for a link.` : ''
-  if (!back[0]) return void toast(ended.trim())
+  if (!back[0]) {
+    localStorage.removeItem('returning')
+    return toast(ended.trim())
+  }
   await Promise.all(back.map(({ name }) => open({ name })).map(device => nameThisBrowser(device).finally(() => device.close())))
   await agreed('Welcome back', `You are back in ${namesOf(back)}, and the lost wallet can no longer pay there. Any payment that it had yet to send is lost. Now make a new paper key.${ended}`, 'Go on')
+  localStorage.removeItem('returning')
   goTo(back[0].name)
 }
 
