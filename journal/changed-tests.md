@@ -814,9 +814,9 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 
 | Test | Change | Verdict |
 |---|---|---|
-| `TestNoRouteCallsAnOrdinaryEndInternal` | The new route `delete` begins last, as `leave` does, since it would end the other requests' work | PENDING |
-| `wallet.test.ts`, a wiped browser and a removed wallet | The admin now cuts the lost wallets off, and the test checks that. So one other device is left to remove, where there were two | PENDING |
-| `paying.test.ts`, a misread limit | The refusal is looked for in the dialog, which must stay with what was typed | PENDING |
+| `TestNoRouteCallsAnOrdinaryEndInternal` | The new route `delete` begins last, as `leave` does, since it would end the other requests' work | As strict. The route is new, and is still called after each event |
+| `wallet.test.ts`, a wiped browser and a removed wallet | The admin now cuts the lost wallets off, and the test checks that. So one other device is left to remove, where there were two | As strict. It still removes a device until none is left, and now also demands that the lost wallet is cut off |
+| `paying.test.ts`, a misread limit | The refusal is looked for in the dialog, which must stay with what was typed | Stricter. It demands the same words, and the typed value too |
 
 ### A host that forgets first
 
@@ -829,3 +829,4 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | Test | Why | Verdict |
 |---|---|---|
 | `TestAnOverhaulIsAtomicAtEveryEntry` became seven tests, `TestAnOverhaulIsAtomicWhile…`, on the virtual clock | It never ended under the race detector. A waiting overhaul makes an entry every 0.2 or 0.4 s, and checking each took longer than that, so the line of entries grew at every step. Its scripts, seeds, crashes and checks are the same | PENDING |
+| In `TestNoRouteCallsAnOrdinaryEndInternal`, the step that forgets the strand also ends if it is already gone. On an overloaded machine it once got `not_found` for a minute. By reading, the removed host had deleted its copy first; a pause of 3 s did not reproduce that. What each route may answer is unchanged | As strict. Only the step that sets the event up has changed, and either way the strand leaves the node under the same requests. The cause is not proved |

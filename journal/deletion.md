@@ -38,4 +38,15 @@ A phone of a54737ec showed `removed`, and had its write rejected once it was upg
 - A device that has yet to follow a recovery can't prove the last council, so it only finds no quorum.
 - A storage device that was off during the deletion and never returns keeps its copy, as does one of an earlier release that the leader had not heard.
 - Whoever may create strands on a host can push its notes out, with 10,000 deletions. Late phones then find no quorum.
-- Nothing stops an admin recovering from an earlier backup. That was not tried.
+- A recovery from an earlier backup is refused if a note answers, and otherwise works. Hosts that return with a note then leave it alone.
+- A host doesn't trace a guest's councils back to its id. So a changed program could still give most of a strand's former hosts a false one with their old council, and show their signatures to a phone that has slept since. That is by reading.
+
+## What a second reader broke
+
+- **`guests backup` could spoil the last backup.** A host that had applied the deletion, and not yet erased the strand, replaced its file with that state. A recovery from it succeeded, and the strand at once deleted itself. Such a state now makes no backup.
+- **A voter signed for any council in its chain, even from before a recovery.** A removed admin could recover an old backup, give it to two former hosts and delete it. They would then sign that the living history had ended, for any phone that still knew them as its voters. A voter now signs only within its own history. This was shown on the signatures alone.
+- A phone that has slept through a recovery is told if the old voters can still show it the way, and otherwise not. To believe the recovery's signature alone would let a removed admin end the strand for it, so that is a known issue.
+
+These held, on the virtual clock, with a sleeping phone that had one write committed unheard and one unsent. One, two or three hosts were stopped at 16 moments of a deletion. It began at 17 moments of a host's removal, 17 of an addition and 4 of a migration of 24 MB. Every host erased the strand, and both verdicts were true. Those runs were not kept as tests.
+
+The tests pass under the race detector. The longest needs 43 s of one core, and compiling them over two minutes, so on crowded cores a run had timed out.

@@ -268,6 +268,58 @@ func TestAStrandOnItsMembersOwnDevicesCanBeDeleted(t *testing.T) {
 	}
 }
 
+// A recovery from a state that holds the deletion would end at once.
+func TestADeletionSpoilsNoBackup(t *testing.T) {
+	inPool(t, unnamed(3), func(w *world) {
+		ctx, host, dir := w.Context(), w.hosts[0], w.TempDir()
+		admin, s := w.circle()
+		o := strandline.RecoverFromOptions{ConfirmMembers: true}
+		o.RecoveryKey = must(s.NewRecoveryKey(ctx)).Key
+		_, files := host.backUpGuests(dir)
+
+		w.hosts[1].stop() // which the others wait for
+		w.is(s.Delete(ctx), nil)
+		time.Sleep(time.Second)
+		copied, _ := host.backUpGuests(dir)
+		w.same(copied, "")
+		w.isDeleted(errOf(must(host.Strand("s0")).Backup(ctx, files[0], strandline.Stale())))
+
+		for _, m := range append(w.running(), admin) {
+			m.stop()
+		}
+		time.Sleep(10 * time.Minute)
+		next := w.newMachine(nil)
+		must(next.RecoverFrom(ctx, "s0", files[0], o))
+		host.start()
+		time.Sleep(time.Minute)
+		w.same(must(must(next.Strand("s0")).Query(ctx, strandline.SQL("SELECT what FROM owed"))).Rows[0][0], secret)
+	})
+}
+
+func TestAPhoneThatSleptThroughARecoveryIsToldOfTheDeletionAfterIt(t *testing.T) {
+	inPool(t, unnamed(3), func(w *world) {
+		ctx, phone := w.Context(), w.newMachine(nil)
+		admin, s := w.circle()
+		admin.admit(phone, "s0", "write")
+		phone.stop()
+		time.Sleep(time.Minute)
+		must(s.Query(ctx, strandline.SQL("SELECT 1"))) // so that the recovery lacks nothing
+		for _, m := range w.hosts {
+			m.stop()
+		}
+		must(s.Recover(ctx, w.hosts[0].id, w.hosts[1].id, w.hosts[2].id))
+		w.is(s.Delete(ctx), nil)
+
+		phone.start()
+		own := must(phone.Strand("s0"))
+		w.queue(own)
+		time.Sleep(5 * time.Minute)
+		if must(own.Status(ctx)).Deleted {
+			w.Error(testkit.FaultIsGone)
+		}
+	})
+}
+
 func reasonOf(w strandline.Write) error {
 	if w.State == strandline.Committed {
 		return nil

@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/replication/backup"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // backedUpKey holds the Unix time at which all guests were last backed up.
@@ -32,7 +33,7 @@ func (h *Host) GuestsToBackUp(ctx context.Context) ([]backup.Guest, error) {
 	return slices.DeleteFunc(guests, func(g backup.Guest) bool { return g.ID == "" }), context.Cause(ctx)
 }
 
-// stateToBackUp returns the zero value for a strand that is no guest, or that is moving in or out and so is another host's to save.
+// stateToBackUp returns the zero value for a strand that is no guest, is deleted, or is moving in or out and so is another host's to save.
 func (h *Host) stateToBackUp(ctx context.Context, held heldStrand) backup.Guest {
 	g := backup.Guest{Strand: held.membership.GetName(), ID: held.id.String()}
 	var s *strand.Strand
@@ -54,7 +55,9 @@ func (h *Host) stateToBackUp(ctx context.Context, held heldStrand) backup.Guest 
 	if g.Stale = err != nil; g.Stale { // which is when a backup matters most
 		reading, err = s.ReadForBackup(ctx, strand.Stale)
 	}
-	if err != nil {
+	if err != nil && (s.Deleted() || err == roster.ErrDeleted) { //nolint:errorlint // any failure with its code would match
+		return backup.Guest{}
+	} else if err != nil {
 		g.Error = err.Error()
 		return g
 	}

@@ -28,6 +28,9 @@ func (s *Strand) ReadForBackup(ctx context.Context, level Level) (*localtxn.Read
 	if self, members := s.local.Device.Self, r.Snapshot.Roster; !members.Admits(self) || !members.MayRecover(self) && !members.Devices.Get(self).Storage {
 		r.Release()
 		return nil, failure.New(failure.Forbidden, "a backup holds the strand's secrets, so only an admin's device or a storage device makes one. Any member can make an export")
+	} else if members.Deleted { // a recovery from it would end at once, and it might replace one that is of use
+		r.Release()
+		return nil, roster.ErrDeleted
 	}
 	return r, nil
 }

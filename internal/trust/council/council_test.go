@@ -3,6 +3,7 @@ package council_test
 import (
 	"crypto/ed25519"
 	"testing"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -99,6 +100,7 @@ func TestATicketCrossesOnlyARecoveryThatItsHolderSigned(t *testing.T) {
 func TestOnlyAMajorityOfTheLastVotersProvesADeletion(t *testing.T) {
 	strand, before := ids.Strand{1}, council.New(0, 4, device(1), device(2))
 	last := signed(strand, council.New(0, 5, device(1), device(2), device(3)), 1, 2)
+	fork := council.NewRecovery(key(9), strand, last, last, council.Point{}, time.Time{}) // as a removed admin can make from a backup
 	word := func(n byte, id ids.Strand, of *wire.Council) *wire.Signature {
 		return council.SignDeletion(key(n), id, []*wire.Council{of}, of)
 	}
@@ -112,6 +114,7 @@ func TestOnlyAMajorityOfTheLastVotersProvesADeletion(t *testing.T) {
 		"of another strand":                {word(2, ids.Strand{2}, last), false},
 		"of other voters":                  {word(2, strand, before), false},
 		"by one that stopped a step early": {council.SignDeletion(key(2), strand, []*wire.Council{before}, last), true},
+		"by one of a later history":        {council.SignDeletion(key(2), strand, []*wire.Council{last, fork}, last), false},
 		"by one of a false strand":         {council.SignDeletion(key(2), strand, []*wire.Council{council.New(0, 4, device(2), device(9))}, last), false},
 	} {
 		proof := &wire.Deletion{Signatures: []*wire.Signature{word(1, strand, last), c.second}}
