@@ -106,7 +106,7 @@ Reading found no way to a wrong expansion of a voter's stem, short of a collisio
 One guest can fill a relay's 1,024 places for echoes, and so deny them to others. Both are left.
 `cold --profile lte`, side by side with 300 samples, had a p99 of 273 ms at 7940fab8, and 271 with these changes.
 
-**Not solved: `nat --storage 1 --crowd 20 --watch 2s` on four cores of a machine with a load of 80 to 170.** The newer build, 45b38675 with or without the two fixes, has the whole day's changes.
+**Partly solved: `nat --storage 1 --crowd 20 --watch 2s` on four cores of a machine with a load of 80 to 170.** The newer build, 45b38675 with or without the two fixes, has the whole day's changes.
 
 | Runs that failed | 7940fab8 | Newer |
 |---|--:|--:|
@@ -117,6 +117,6 @@ One guest can fill a relay's 1,024 places for echoes, and so deny them to others
 So slow fallbacks are not new: the older build took up to 3.9 s. There are too few runs to say that they have become likelier, or that they haven't.
 Traces of starved runs show one cause, in code that has not changed. A stall of 2 to 4 s becomes a path's first round trip, and the next resend then waits over 4 s.
 
-The wait of 15 s came three more times in about 30 smaller runs, which were not tried with the older build. It hit payments after a cut, or in the closing race.
-In the one run with a trace, all of one device's payments from its cut onwards got no verdict, while the others' did. It took the leader to be there throughout, yet none of its checks reached the leader's seat.
-A lost waking of the leader was the first guess, but 3,000 bursts with no cut, each followed by silence, showed none.
+The wait of 15 s came four more times in smaller runs. A lost waking of the leader was the first guess, but 3,000 bursts, each followed by silence, showed none.
+A trace of both ends showed that their calls had crossed, so that each sent by the other's session. The host had chosen the direct path for its own, and a caller's choice stands until it is acknowledged or stalls. With nothing to send there it did neither, so its acknowledgements took the cut path for good.
+Such a session now follows the peer (`TestASessionThatOnlyAcknowledgesFollowsItsPeerOffACutPath`). The rule was the same at 7940fab8. The table is from before this fix.

@@ -206,8 +206,8 @@ func (c *circuit) receive(now time.Time, from route, packet []byte) {
 
 // follow takes the way by which a packet came, if the peer asks for that or this side has no better.
 func (c *circuit) follow(now time.Time, from route, a *session.Arrival) {
-	// If both sides have just moved, the caller's choice stands.
-	asked := a.Flags&session.Follow != 0 && (!c.caller || !c.Leading() || c.Stalled())
+	// If both sides have just moved, the caller's choice stands. But one that sends by another session would never see this one stall.
+	asked := a.Flags&session.Follow != 0 && (!c.caller || !c.Leading() || c.Stalled() || c != c.peer.current)
 	switch {
 	case from == c.route || c.route.isSet() && !a.Newest:
 	case from.isDirect() && from.direct != c.punch.proven.direct:
