@@ -521,3 +521,78 @@ A model that wrote none of the product recorded 26 runs with one, three or five 
 No commit was lost, repeated or reordered, but for 367 that 19 recoveries gave up, as the manual says. It found that the restore of a newer export puts all earlier queued writes in doubt, which is a known issue. It excused three kinds of flag after seeing them, and allowed 6 s for 5 and 36 s for 30.
 
 The load was only 10 to 40 commits a second. It left out NAT, keys' expiry, damaged and cloned disks, roles, `vouch`, `choose`, migrations, pools, upgrades, Go, phones and browsers.
+
+## After kept views, large migrations and deletion
+
+A model that wrote none of the code listed what the project's goals, the README and the guarantees promise, and set each beside the checks of `strandlab faults`. The counts are of the cases judged in the three runs below.
+
+| Promise | Checks, and cases |
+|---|---|
+| An acknowledged commit is durable, once, in one order that respects real time | `durable` 414,854; `at_most_once` 414,595; `real_time` 414,595 |
+| No credit is spent twice; what a transaction saw held at its place | `no_overspend` 414,595; `serializable` 653,239; `provisional` 6,781 |
+| Refusals are final, and conflicts real | `refusal_final` 259,912; `real_conflict` 33,641 |
+| A read sees one snapshot, at a position that never goes back | `snapshot` 971,332; `stamp` 1,531,391; `monotonic` 561,730 |
+| A fresh read has every acknowledged commit, and a stale one the device's own or a label | `fresh_read` 295,151; `own_writes` 269,999 |
+| A live query shows a change within 5 s | `live_query` 6,904 |
+| A queued write commits once, in order, or is rejected with a reason | `settled` 272,476; `outbox_order` 46,240; `forecast` 21,501 |
+| A removed device commits and gets nothing; capabilities hold | `removed_writes` 104,541; `removed_reads` 5,808; `capability` 30,065 |
+| An invitation works once, and expires | `single_use` 1,355 |
+| Without a majority, commits are refused and stale reads work | `no_quorum` 7,115; `stale_works` 218,366 |
+| A running node answers within 30 s | `answered` 1,687,879 |
+| Devices find each other behind NAT and after a relay's death, and agree when faults end | `converges` 17,659 |
+
+### The runs
+
+They had all default faults and `--rate 400`, on four cores each, which other work shared at a load average of up to 290 on 32. Each seed ran once. **None lasted 30 minutes:** there was time for 27.
+
+| Commit | Seed | Minutes | Requests | Commits | Faults | `clean-reboots`, `sealed-rollback` | Failover: median, worst | Violations |
+|---|--:|--:|--:|--:|--:|---|---|---|
+| e26c1491 | 610103 | 27 | 647,736 | 202,811 | 613 | 2, 2 | 811 ms, 857 ms | None |
+| e26c1491 | 610104 | 19 of 27 | 422,930 | 140,135 | 445 | 1, 0 | 970 ms, 1,582 ms | **1:** `answered` |
+| a65a26cc | 610105 | 5 | 176,567 | 71,649 | 163 | 0, 0 | 832 ms, 872 ms | None |
+
+Seeds 610101 and 610102 are void. They were stopped after two minutes at e677593b, to take a revert in consensus, and so have no audit. **No run has the fixes after a65a26cc.**
+At e26c1491, 17 scripts for earlier bugs, of field networks, reboots, laptops and a pool's blackout, all passed.
+
+### The stop that took 15 s
+
+In seed 610104 a device got SIGTERM during a surge, and the rig killed it 15 s later, which ended the run. It was still waiting for its requests, as [the manual](../docs/operations.md) says that it does for 15 s.
+Eight of them were answered after 13.6 s. One was still open, and the fault `large-write` ended in the same instant as the kill, so it was probably that write. Why those were so slow is not traced. A voter's disk was being cloned, a relay was capped, and the machine's load was at its highest.
+
+So the rig's 15 s for a whole stop leave nothing beyond the node's 15 s for its requests. **This is open, and neither was changed.** A shorter wait would have cut off those eight. A check that is as strict would time the requests' end and the exit after it apart.
+
+### What that record doesn't check
+
+The rig has no confined member, pool-wide key, deletion, or migration of over 32 MiB, and neither has the simulation.
+
+| Promise | Nearest check | Tests of its own |
+|---|---|---|
+| Kept views show one position, which never goes back, and work offline | **None** | `TestAStaleReadOfKeptViewsNeverGoesBack`, `TestKeptViewsAreWholeAndNoOlderAfterAPowerCut` |
+| A confined member sees only its grants, and its files lose what is revoked | **None.** `capability` judges writes | `TestNoProbeTellsAConfinedMemberOfHiddenRows`, `TestAMembersFilesLoseWhatItIsNoLongerGranted` |
+| A live query on a member's own rows misses no change | **None.** `live_query` watches replicas | `TestAViewOfOwnRowsChangesOnlyWithARowThatItsReaderOwns` |
+| A photo commits with its row, is fetched whole, and keeps to its quotas | The fault `large-write`, for whole values only | `TestPhotosKeepToTheirQuotasAndGoWithTheirListings` |
+| A large migration or restore is one commit, and other writes go on | **None.** The faults `migration` and `restore` use small tables | `TestAnOverhaulIsAtomicAtEveryEntry`, `TestALargeMigrationOutlivesItsLeaderWhileOthersPay` |
+| Deletion erases the hosts' copies, and gives every write a true verdict | **None** | `TestWritesThatRaceWithADeletionGetTrueVerdicts`, `TestAHostThatMissedADeletionErasesTheStrandOnceItIsBack` |
+| One paper key returns a member to all its strands, once | `single_use` and `removed_writes`, in `lost-device`, for an admin's key to one strand only | `TestOneKeyBringsAMemberBackToAllItsStrands` |
+| A browser creates strands, and keeps every promise | **None** | `web/test/` |
+| A key is spent after its life, and not run again | **None.** No run lasts a key's life | |
+| Devices upgrade in any order while commits go on | **None** | `strandlab upgrade` |
+| The sizes and rates, a relay's 15,000 devices, 5,000 returning phones, and 40 contending members | **None** | [Their own scenarios](../docs/performance.md) |
+
+### A record of the newest features
+
+So a throwaway script recorded those at e26c1491, through HTTP, on loopback: a pool of three hosts, two relays, an admin, and four confined members that kept two views each. They paid under keys, read, and posted and withdrew photos, while the admin rebuilt a table of over 32 MiB again and again.
+One host at a time, and beside it one relay or member, was killed, paused, stopped or rebooted. Halfway, a new device took a member's place by its paper key. At the end the admin deleted the strand, under that load.
+
+| Seed | Seconds | Requests | Faults | Payments | Reads of kept views | Photos fetched | Large migrations | Flagged |
+|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| 1 | 90 | 12,904 | 40 | 4,469 | 4,728 | 752 | 13 | A; B by reading |
+| 2 | 200 | 24,764 | 83 | 8,838 | 8,669 | 1,544 | 27 | B by reading |
+
+No payment was doubled, no read was wrong or went back, and no migration was seen half done. The key worked once, the replaced device and the deleted strand committed nothing more, and the hosts listed no guest afterwards.
+
+- **A. The admin's own copy lacked three acknowledged payments,** which were ordered just before her deletion. Its reads said that it lacked her commit. The hosts had erased the strand, so those rows are in no copy, and [the manual](../docs/operations.md#deleting-a-strand) now says that this can happen.
+  The checker had taken that copy for the whole ledger, so it flagged the three and 225 reads that showed them. With the three added, all 225 agree. For seed 2 it added such payments, but there were none. No second reader has judged that change.
+- **B.** After a removal or deletion, a stale read of kept views gave `forbidden`, and asked for `read`. It should give `removed`.
+
+**Not judged there:** lost majorities, lost unsynced writes, bad disks and links, queued writes, live queries, quotas, leaks and browsers. No faults were planted to try that checker.
