@@ -353,6 +353,8 @@ var errDiskLags error = failure.New(failure.CatchingUp, "this device's disk is f
 func (r *Reader) errNoCopy() error {
 	if r.Membership().GetEraseCopy() { // the call began while there was a copy, and the strand is about to be reopened
 		return member.ErrClosed
+	} else if r.Removed() { // which has taken its kept views, and no grant or copy would help
+		return r.WhyRemoved()
 	} else if r.Outline().IsConfined(r.Device.Self) {
 		return roster.ErrConfined
 	}
