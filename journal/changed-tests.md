@@ -792,7 +792,7 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 
 | Test | Why | Verdict |
 |---|---|---|
-| `TestEveryCallEndsByItsDeadlineWhateverTheDiskDoes` also calls `KeepViews` and `Kept` | It must call every method. Its other calls and limits are the same | PENDING |
+| `TestEveryCallEndsByItsDeadlineWhateverTheDiskDoes` also calls `KeepViews` and `Kept` | It must call every method. Its other calls and limits are the same | As strict: two calls were added, and nothing else changed |
 
 ### A roll call of most
 

@@ -120,3 +120,27 @@ Three smaller changes followed the profile and the packet counts.
 | Before | 0.77 | 7.7 | 2.50 | 240; 1,203 ms |
 | With new bytes only | 0.58 | 8.6 | 3.82 | 97; 2,056 ms |
 | With all | 0.59 | 5.6 | 1.94 | 32; 1,494 ms |
+
+## What a second reader broke
+
+**Own rows held.** Two confined members watched and kept four views through 1,800 random steps, in 12 seeds: `REPLACE`, upserts, cascades, triggers, collations, blobs, renames, swapped tables, grants and restores. After each, every result equalled a remote read. `TestOwnViewsShowWhatAFreshReadDoesWhateverIsWritten` keeps one seed. Large migrations were only read: their switch counts as a change of everything.
+
+**Starved voters fail with or without these changes.** Eight busy loops joined `market --duration 20s --seed 1` on its four cores, for 45 s from the first payment. There was one run of each build, at loads of 126 and 179.
+
+| Build | Of 1,977 payments, failed | Violations |
+|---|--:|--:|
+| Before own rows | 1,812 | 39 |
+| With all | 1,687 | 39 |
+
+Each violation was a wallet or a payment that had not been shown within 5 s, or a call that got `no_quorum` or `overloaded`. No acknowledged payment was missing, no refused one had committed, and the balances added up. The earlier run's 69 were not kept, so that they were of these kinds is a guess.
+In a run whose audit waited 100 s longer, every acknowledged payment reached its payee. But 36 wallets still differed from the audit's balances. Those may have been read before the last payments of unknown outcome committed. **That was not confirmed.**
+
+Three seeds then ran with no busy loops. Other tests were on the same cores when they were looked at afterwards.
+
+| Seed | Load | Failed | Violations | Cores | kB for a commit | MB an hour | Payee: median; p99 |
+|--:|--:|--:|--:|--:|--:|--:|---|
+| 1 | 103 | 0 of 1,977 | 0 | 1.29 | 4.8 | 1.69 | 39; 1,164 ms |
+| 2 | 114 | 1,838 of 2,045 | 17 | 0.51 | 4.0 | 2.09 | 53; 23,782 ms |
+| 3 | 175 | 1,768 of 2,008 | 28 | 0.48 | 3.3 | 1.24 | 147; 20,322 ms |
+
+Their violations were of the same kinds. Voters that get a quarter to a half of the time that they need commit only about a tenth of the payments.

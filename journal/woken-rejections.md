@@ -61,3 +61,7 @@ In a failure, catching up is the backlog of devices that stay awake, which is mo
 | A run of up to 800 bytes is stored, and not deflated | With cold caches, three payments took 48 µs to deflate, and shrank by 2%. Storing them takes under 2 |
 | Longer runs take level 4, and not 5 | The same size within 1%. For 6, 16 and 640 payments: 6.4, 2.8 and 2.2 µs each, against 9.4, 3.2 and 2.8, in one run. Level 2 was 4 to 6% larger |
 | A donor builds its reply in a buffer that is used again | A reply of 132 kB makes 189 kB of garbage, where it made 370 (`BenchmarkServePages`). That work had been over a third of a host's garbage as phones returned. No gain in time showed |
+
+## What a second reader broke
+
+A stale read after such a rejection can be older than it, as one after a busy device's already could. [The guarantees](../docs/guarantees.md) didn't say so, and now do. A fresh read can't. By a reading of the code, HTTP and libSQL send no position 0, and only Go's `Reply` shows it.
