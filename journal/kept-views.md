@@ -42,5 +42,5 @@ The last row misses the second. There 118 MB are asked of two relays at one inst
 
 - After a removal or the strand's deletion, a stale read asked for the `read` capability. It now gives `removed`. The manual had also said that members keep what they hold of a deleted strand, which kept views don't.
 - With one voter of the fifth release among three, `keep` succeeded, and the views were dropped when that voter next answered. Only a member with `read` can meet this, since `select:` needs every voter upgraded. The manual now says so.
-- A restore and a recovery take rows and grants out of the kept views, and now have tests.
+- A restore and a recovery take rows and grants out of the kept views, and now have tests. After `join` has followed a recovery, the lost rows stay for 8 s more, and the first stale read says that it may lack the device's own commits.
 - The photos' quotas held against `OR IGNORE`, `OR REPLACE`, texts and many rows in one statement. They don't bound a listing's title. The browser's tests of `file` passed six runs of six.

@@ -46,6 +46,8 @@ func TestKeptViewsLoseTheRowsAndGrantsThatARecoveryLacks(t *testing.T) {
 				t.Errorf("it keeps %v, and shows %v with %+v, want %s", eve.Kept(), r.Rows, r.Stamp, want)
 			}
 		}
+		time.Sleep(time.Minute)                                 // in which a device is promised to reach a majority
+		must(eve.Query(ctx, strandline.SQL("SELECT 1"), stale)) // which has it find out whether it lacks its own commits
 		expect("[[first]]")
 		must(admin.Exec(ctx, "INSERT INTO t VALUES ('new')"))
 		expect("[[first] [new]]")
@@ -60,7 +62,9 @@ func TestAStaleReadSaysWhatHasEndedTheKeptViews(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n, eve := newKeeper(t)
 			n.Is(end(n), nil)
-			n.Eventually("its files have gone", func() bool { return !holds(eve, "first message") && must(eve.Status(n.Ctx)).State == strandline.Removed })
+			n.Eventually("its files have gone", func() bool {
+				return !holds(eve, "first message") && must(eve.Status(n.Ctx)).State == strandline.Removed
+			})
 			if _, err := eve.Query(n.Ctx, strandline.SQL(inbox), stale); !errors.Is(err, strandline.ErrRemoved) {
 				t.Error("a stale read gave", err)
 			}
