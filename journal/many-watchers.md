@@ -133,7 +133,7 @@ Three smaller changes followed the profile and the packet counts.
 | With all | 1,687 | 39 |
 
 Each violation was a wallet or a payment that had not been shown within 5 s, or a call that got `no_quorum` or `overloaded`. No acknowledged payment was missing, no refused one had committed, and the balances added up. The earlier run's 69 were not kept, so that they were of these kinds is a guess.
-In a run whose audit waited 100 s longer, every acknowledged payment reached its payee. But 36 wallets still differed from the audit's balances. Those may have been read before the last payments of unknown outcome committed. **That was not confirmed.**
+In a run whose audit waited 100 s longer, every acknowledged payment reached its payee. But 36 wallets still differed from the audit's balances. Those may have been read before the last payments of unknown outcome committed. **That was not confirmed.** In one more run, whose audit waited for a majority and read the balances again, every wallet was right 28 s after the loops had ended.
 
 Three seeds then ran with no busy loops. Other tests were on the same cores when they were looked at afterwards.
 

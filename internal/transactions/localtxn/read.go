@@ -351,11 +351,12 @@ func (r *Reader) recallOwnCommits() {
 var errDiskLags error = failure.New(failure.CatchingUp, "this device's disk is full or too slow to store the latest commits")
 
 func (r *Reader) errNoCopy() error {
-	if r.Membership().GetEraseCopy() { // the call began while there was a copy, and the strand is about to be reopened
+	switch {
+	case r.Membership().GetEraseCopy(): // the call began while there was a copy, and the strand is about to be reopened
 		return member.ErrClosed
-	} else if r.Removed() { // which has taken its kept views, and no grant or copy would help
+	case r.Removed(): // which has taken its kept views, and no grant or copy would help
 		return r.WhyRemoved()
-	} else if r.Outline().IsConfined(r.Device.Self) {
+	case r.Outline().IsConfined(r.Device.Self):
 		return roster.ErrConfined
 	}
 	return failure.New(failure.Invalid, "this device keeps no copy of the strand, so it can make only fresh and remote reads; "+
