@@ -275,6 +275,7 @@ func (d *Troubled) Calls() (first, last map[string]func(context.Context) error) 
 	}
 	maps.Copy(first, d.poolCalls())
 	return first, map[string]func(c) error{
+		"Delete":       func(ctx c) error { return d.Delete(ctx) },
 		"DropCopy":     func(ctx c) error { return d.DropCopy(ctx) },
 		"Leave":        func(ctx c) error { return errOf(d.Leave(ctx)) },
 		"Node.Suspend": func(c) error { d.Node.Suspend(); d.Node.Resume(); return nil },
