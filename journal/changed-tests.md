@@ -830,3 +830,10 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 |---|---|---|
 | `TestAnOverhaulIsAtomicAtEveryEntry` became seven tests, `TestAnOverhaulIsAtomicWhile…`, on the virtual clock | It never ended under the race detector. A waiting overhaul makes an entry every 0.2 or 0.4 s, and checking each took longer than that, so the line of entries grew at every step. Its scripts, seeds, crashes and checks are the same | PENDING |
 | In `TestNoRouteCallsAnOrdinaryEndInternal`, the step that forgets the strand also ends if it is already gone. On an overloaded machine it once got `not_found` for a minute. By reading, the removed host had deleted its copy first; a pause of 3 s did not reproduce that. What each route may answer is unchanged | As strict. Only the step that sets the event up has changed, and either way the strand leaves the node under the same requests. The cause is not proved |
+
+### Two last changes
+
+| Change | Verdict |
+|---|---|
+| `TestEveryCallEndsByItsDeadlineWhateverTheDiskDoes` also calls `Delete`, beside `Leave`, since it must call every method | PENDING |
+| `TestAVisitorThatHasHadAReplyDoesNotTakeLatePingsForAFirewall` is deleted, with [the rule that it tested](full-links.md#a-first-reply-no-longer-proves-udp). No release had either | PENDING |
