@@ -808,7 +808,7 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 |---|---|---|
 | `TestThinRelaysRecoverOnceAPeakHasPassed` has relays of 110 kB a second, not 125 | It had not failed. But 0.54 to 0.64 of its peak now paid in time, and at 0.7 it says that the peak is too light. Four runs gave 0.55 to 0.60. Its loads and limits are the same | As strict. The fault is harsher, and it must recover as soon and as fully. The ceiling of 0.7 only checks the set-up, and the floor of 0.3 is now harder to meet |
 | CI's `pulse` demands that any collapse had TCP in it. A collapse is now under 90% answered, not under 99%. And 95% must be answered in the end, not just one | It checked the set-up, when runs gave 8% or 99% and phones always turned to TCP. Now they seldom do, so it failed 2 quiet runs of 8, for one and two misses in 92, though the step says that 99% is only reported. One TCP connection would have passed both. **So 90 to 99% with no TCP now passes, and did not.** The floor of 70%, the load and the times are the same | **Looser, and restored:** the line is at 99% again. Runs that the old check failed would have passed, and the stricter 95%, which stays, is about another phase. So until those misses are mended, the step may fail as those two runs did |
-| The fleet of `consensus` can give a server a line for its cores, and delay the appends to it. The test of relief asks `MayRelieve`, which was part of `Prefers` | Both are off in the earlier tests, and no assertion changes | PENDING |
+| The fleet of `consensus` can give a server a line for its cores, and delay the appends to it. The test of relief asks `MayRelieve`, which was part of `Prefers` | Both are off in the earlier tests, and no assertion changes | As strict. With no delay set, messages arrive as before. `MayRelieve` is the half of `Prefers` that is about relief, and the bounds are the same |
 
 ## Deleting a strand, and the wallet
 
@@ -818,22 +818,18 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | `wallet.test.ts`, a wiped browser and a removed wallet | The admin now cuts the lost wallets off, and the test checks that. So one other device is left to remove, where there were two | As strict. It still removes a device until none is left, and now also demands that the lost wallet is cut off |
 | `paying.test.ts`, a misread limit | The refusal is looked for in the dialog, which must stay with what was typed | Stricter. It demands the same words, and the typed value too |
 
-### A host that forgets first
-
-| Change | Verdict |
-|---|---|
-| In `TestNoRouteCallsAnOrdinaryEndInternal`, the step that forgets the strand also ends if it is already gone. On an overloaded machine it once got `not_found` for a minute. By reading, the removed host had deleted its copy first; a pause of 3 s did not reproduce that. What each route may answer is unchanged | PENDING |
-
 ## Overhauls, read a second time
 
 | Test | Why | Verdict |
 |---|---|---|
-| `TestAnOverhaulIsAtomicAtEveryEntry` became seven tests, `TestAnOverhaulIsAtomicWhile…`, on the virtual clock | It never ended under the race detector. A waiting overhaul makes an entry every 0.2 or 0.4 s, and checking each took longer than that, so the line of entries grew at every step. Its scripts, seeds, crashes and checks are the same | PENDING |
+| `TestAnOverhaulIsAtomicAtEveryEntry` became seven tests, `TestAnOverhaulIsAtomicWhile…`, on the virtual clock | It never ended under the race detector. A waiting overhaul makes an entry every 0.2 or 0.4 s, and checking each took longer than that, so the line of entries grew at every step. Its scripts, seeds, crashes and checks are the same | As strict in its checks: all seven scripts remain, and the same three may refuse a payment. The virtual clock no longer varies the timing as a real one did |
+| `TestOverhaulsAmongOtherWritesMatchPlainSQLite` runs 2 seeds, not 3, and on the virtual clock | The same commit, c032343f, which gives no reason for the seeds | **Looser.** Its checks are the same, but the third seed's migrations and crashes no longer run unless `-overhauls` asks. Nothing replaces them |
 | In `TestNoRouteCallsAnOrdinaryEndInternal`, the step that forgets the strand also ends if it is already gone. On an overloaded machine it once got `not_found` for a minute. By reading, the removed host had deleted its copy first; a pause of 3 s did not reproduce that. What each route may answer is unchanged | As strict. Only the step that sets the event up has changed, and either way the strand leaves the node under the same requests. The cause is not proved |
 
 ### Two last changes
 
 | Change | Verdict |
 |---|---|
-| `TestEveryCallEndsByItsDeadlineWhateverTheDiskDoes` also calls `Delete`, beside `Leave`, since it must call every method | PENDING |
-| `TestAVisitorThatHasHadAReplyDoesNotTakeLatePingsForAFirewall` is deleted, with [the rule that it tested](full-links.md#a-first-reply-no-longer-proves-udp). No release had either | PENDING |
+| `TestEveryCallEndsByItsDeadlineWhateverTheDiskDoes` also calls `Delete`, beside `Leave`, since it must call every method | As strict in its limits, with one more call. `Delete` runs beside `Leave` and `DropCopy`, so they may now meet a strand that is being deleted |
+| `TestAVisitorThatHasHadAReplyDoesNotTakeLatePingsForAFirewall` is deleted, with [the rule that it tested](full-links.md#a-first-reply-no-longer-proves-udp). No release had either | **Looser** than just before, though not than any release. The test was right, and the rule went so that `pulse` would pass. Late visitors may turn to TCP again. Its other case, that a visitor with no reply dials, went too |
+| `TestAMachineThatIsResumedTwiceRepeatsNoNonceInAVisit` compares 4 more bytes past the prefix of a knock, and the seeds of `FuzzPackets` have the new form | As strict. The prefix is 4 bytes shorter, so the knock's whole id is still what is compared. The other three headers follow the new format |
