@@ -823,7 +823,7 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | Test | Why | Verdict |
 |---|---|---|
 | `TestAnOverhaulIsAtomicAtEveryEntry` became seven tests, `TestAnOverhaulIsAtomicWhile…`, on the virtual clock | It never ended under the race detector. A waiting overhaul makes an entry every 0.2 or 0.4 s, and checking each took longer than that, so the line of entries grew at every step. Its scripts, seeds, crashes and checks are the same | As strict in its checks: all seven scripts remain, and the same three may refuse a payment. The virtual clock no longer varies the timing as a real one did |
-| `TestOverhaulsAmongOtherWritesMatchPlainSQLite` runs 2 seeds, not 3, and on the virtual clock | The same commit, c032343f, which gives no reason for the seeds | **Looser.** Its checks are the same, but the third seed's migrations and crashes no longer run unless `-overhauls` asks. Nothing replaces them |
+| `TestOverhaulsAmongOtherWritesMatchPlainSQLite` runs 2 seeds, not 3, and on the virtual clock | The same commit, c032343f, which gives no reason for the seeds | **Looser.** Its checks are the same, but the third seed's migrations and crashes no longer run unless `-overhauls` asks. The third seed has since been put back |
 | In `TestNoRouteCallsAnOrdinaryEndInternal`, the step that forgets the strand also ends if it is already gone. On an overloaded machine it once got `not_found` for a minute. By reading, the removed host had deleted its copy first; a pause of 3 s did not reproduce that. What each route may answer is unchanged | As strict. Only the step that sets the event up has changed, and either way the strand leaves the node under the same requests. The cause is not proved |
 
 ### Two last changes

@@ -60,3 +60,9 @@ All are from reading, unless they say otherwise.
 - A browser's start grows with its outbox, to 21 s at 98,000 writes.
 - A voter that applied a removal under the last release doesn't list that seat as departed. An old phone shows `maybe_undone` as `rejected`.
 - Seen once each: a false `history_gone` from an old voter across a leap; two of 360 `Update` calls ran out their 20 s at a round trip of 200 ms.
+
+## From all of Payday, and from large migrations
+
+- In [the whole of Payday](payday-after-the-rebuild.md), devices often logged that a transaction in doubt could not be put in the outbox, because its context had ended. The caller gets `unknown_outcome`, with a message that blames the disk. Whether the record is still written afterwards was not checked.
+- There, a few reads of a balance after a payment ended as `internal`, about one in 5,000. Their messages were not kept.
+- After a leader was killed while a large migration was clearing its old pages, an idle non-voter's `status` once stayed at `clearing` for over 90 s. In a repeat, the voters had finished.

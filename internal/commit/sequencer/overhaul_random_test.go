@@ -31,7 +31,7 @@ type scripter struct {
 
 const randomTables = 5
 
-var overhaulSeeds = flag.Int("overhauls", 2, "how many random strands to overhaul")
+var overhaulSeeds = flag.Int("overhauls", 3, "how many random strands to overhaul")
 
 var tags = regexp.MustCompile(`<<\d+\.\d+>`)
 
