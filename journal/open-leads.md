@@ -64,5 +64,5 @@ All are from reading, unless they say otherwise.
 ## From all of Payday, and from large migrations
 
 - In [the whole of Payday](payday-after-the-rebuild.md), devices often logged that a transaction in doubt could not be put in the outbox, because its context had ended. The caller gets `unknown_outcome`, with a message that blames the disk. Whether the record is still written afterwards was not checked.
-- There, a few reads of a balance after a payment ended as `internal`, about one in 5,000. Their messages were not kept.
+- There, reads of a balance after a payment ended as `internal`: a few at the peak, and 2,220 of 41,000 in the whole run, overload included. Their messages were not kept.
 - After a leader was killed while a large migration was clearing its old pages, an idle non-voter's `status` once stayed at `clearing` for over 90 s. In a repeat, the voters had finished.
