@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/strands/discovery"
+	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -94,7 +95,7 @@ func (s Survivor) hasSeenThrough(storage ids.Device) bool {
 func (s Survivor) unlisted(heard map[ids.Device]bool) (storage []ids.Device, lacking []string) {
 	keepers := slices.Concat(discovery.KeepersOfCopies(s.Strand, s.state().Roster.Relays), discovery.KeepersOfCopies(s.Strand, s.Membership().GetRelays()))
 	// A recovery that a power cut has stopped before its first commit may be repeated, and has filed no list.
-	isUnbegun := s.state().Position == s.state().Council().GetOrigin() && !slices.ContainsFunc(keepers, func(relay string) bool { return s.lists.silent[relay] })
+	isUnbegun := (s.state().Position == s.state().Council().GetOrigin() || s.hasJustAdopted()) && !slices.ContainsFunc(keepers, func(relay string) bool { return s.lists.silent[relay] })
 	isCurrent := len(s.voters()) > 0 || s.Backup != nil && (s.Backup.Serving || isUnbegun)
 	for _, d := range s.listers(s.voters()) {
 		// The roster has whomever a device admitted before its removal.
@@ -107,6 +108,14 @@ func (s Survivor) unlisted(heard map[ids.Device]bool) (storage []ids.Device, lac
 		}
 	}
 	return storage, slices.Compact(slices.Sorted(slices.Values(lacking)))
+}
+
+// hasJustAdopted reports whether the replica is the backup itself, though the voters that this device knows are of another history.
+// Only a recovery that had passed these checks leaves it so.
+func (s Survivor) hasJustAdopted() bool {
+	own := s.state()
+	return s.Backup != nil && own.History() == s.Backup.State.History() && own.Point() == s.Backup.State.Point() &&
+		own.History() != council.History(s.Voters.Voters())
 }
 
 // checkListed fails unless the admin has given up whomever only the unlisted storage devices knew. With no relay, nobody could be told of them.
