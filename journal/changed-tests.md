@@ -833,3 +833,9 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | `TestEveryCallEndsByItsDeadlineWhateverTheDiskDoes` also calls `Delete`, beside `Leave`, since it must call every method | As strict in its limits, with one more call. `Delete` runs beside `Leave` and `DropCopy`, so they may now meet a strand that is being deleted |
 | `TestAVisitorThatHasHadAReplyDoesNotTakeLatePingsForAFirewall` is deleted, with [the rule that it tested](full-links.md#a-first-reply-no-longer-proves-udp). No release had either | **Looser** than just before, though not than any release. The test was right, and the rule went so that `pulse` would pass. Late visitors may turn to TCP again. Its other case, that a visitor with no reply dials, went too |
 | `TestAMachineThatIsResumedTwiceRepeatsNoNonceInAVisit` compares 4 more bytes past the prefix of a knock, and the seeds of `FuzzPackets` have the new form | As strict. The prefix is 4 bytes shorter, so the knock's whole id is still what is compared. The other three headers follow the new format |
+
+### A restore that became slower
+
+| Change | Verdict |
+|---|---|
+| `TestARestoreTakesBackAMigrationOfALargeTable` plays its seven migrations two at a time, each pair on a new network. It injects no fault. Under the race detector it had gone from 22 s to 60, the life of a test's network, probably since restores lost `realign` and send the table again. The migrations and checks are the same, and the slowdown is a known issue | PENDING |

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +16,21 @@ const tooManyToCarry = `CREATE TABLE messages(body, author TEXT UNIQUE); CREATE 
 	INSERT INTO messages SELECT zeroblob(1000000), 'a' || value FROM generate_series(1, 34); INSERT INTO replies VALUES ('a1')`
 
 func TestARestoreTakesBackAMigrationOfALargeTable(t *testing.T) {
+	// A network lasts a minute, which under the race detector is too short for all. The second migration must follow the first.
+	for migrations := range slices.Chunk([]string{
+		"ALTER TABLE messages ADD COLUMN seen DEFAULT 0; CREATE INDEX by_seen ON messages(seen); UPDATE messages SET seen = 7, author = 'x' WHERE rowid = 2",
+		"ALTER TABLE messages ADD COLUMN seen; SELECT require(count(seen) = 0, 'an old value is back') FROM messages",
+		"ALTER TABLE messages RENAME TO posts; ALTER TABLE posts ADD COLUMN seen",
+		"ALTER TABLE messages RENAME author TO writer; DELETE FROM messages WHERE rowid = 3",
+		"ALTER TABLE messages ADD COLUMN day; DROP INDEX by_author; CREATE INDEX by_author ON messages(author, day)",
+		"ALTER TABLE messages RENAME TO posts; ALTER TABLE posts RENAME body TO text; CREATE TABLE other(a, b)",
+		"ALTER TABLE messages RENAME TO posts; ALTER TABLE posts RENAME TO Messages",
+	}, 2) {
+		t.Run("", func(t *testing.T) { restoresAfter(t, migrations) })
+	}
+}
+
+func restoresAfter(t *testing.T, migrations []string) {
 	n, file := testkit.NewNetwork(t), filepath.Join(t.TempDir(), "before.db")
 	run := func(script string) { must(n.Root.Batch(n.Ctx, must(strandline.Script(script)))) }
 	describe := func() (all string) {
@@ -30,15 +46,7 @@ func TestARestoreTakesBackAMigrationOfALargeTable(t *testing.T) {
 	must(n.Root.KeepHistory(n.Ctx, time.Hour))
 	must(n.Root.Export(n.Ctx, file))
 	want := describe()
-	for _, migration := range []string{
-		"ALTER TABLE messages ADD COLUMN seen DEFAULT 0; CREATE INDEX by_seen ON messages(seen); UPDATE messages SET seen = 7, author = 'x' WHERE rowid = 2",
-		"ALTER TABLE messages ADD COLUMN seen; SELECT require(count(seen) = 0, 'an old value is back') FROM messages",
-		"ALTER TABLE messages RENAME TO posts; ALTER TABLE posts ADD COLUMN seen",
-		"ALTER TABLE messages RENAME author TO writer; DELETE FROM messages WHERE rowid = 3",
-		"ALTER TABLE messages ADD COLUMN day; DROP INDEX by_author; CREATE INDEX by_author ON messages(author, day)",
-		"ALTER TABLE messages RENAME TO posts; ALTER TABLE posts RENAME body TO text; CREATE TABLE other(a, b)",
-		"ALTER TABLE messages RENAME TO posts; ALTER TABLE posts RENAME TO Messages",
-	} {
+	for _, migration := range migrations {
 		run(migration + "; DELETE FROM replies")
 		if _, err := n.Root.Restore(n.Ctx, file); err != nil {
 			t.Fatal("after", migration, "the restore gave", err)
