@@ -838,4 +838,4 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 
 | Change | Verdict |
 |---|---|
-| `TestARestoreTakesBackAMigrationOfALargeTable` plays its seven migrations two at a time, each pair on a new network. It injects no fault. Under the race detector it had gone from 22 s to 60, the life of a test's network, probably since restores lost `realign` and send the table again. The migrations and checks are the same, and the slowdown is a known issue | PENDING |
+| `TestARestoreTakesBackAMigrationOfALargeTable` plays its seven migrations two at a time, each pair on a new network. It injects no fault. Under the race detector it had gone from 22 s to 60, the life of a test's network, probably since restores lost `realign` and send the table again. The migrations and checks are the same, and the slowdown is a known issue | **Slightly looser.** All seven migrations and checks remain, but it has four minutes and not one, and at most two restores accumulate, not seven. The slowdown that failed it now passes |

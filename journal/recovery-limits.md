@@ -178,7 +178,7 @@ The warning came after the new history had begun, when it was too late to act on
 | It refused a new page, and the list seemed to end at the one before | The last page has a mark. That also gives a strand with no other copy a list, so that "none" differs from "unknown" |
 | No keeper heard from the voter after the admission, or all have gone back since | **Can't be seen** |
 
-One list is not asked for: a device's own, if it repeats `recover --from` with no commit since its own recovery, and the relays answer. A power cut can come before it has filed one. Missing a newcomer there takes a rollback of the only voter together with its relay. That includes a cut just after the file was adopted, and before the new history began. It was missed at first, and `TestARecoveryFromABackupCanBeRepeatedAfterAPowerCutAtAnyMoment` then failed in 3 runs of 45, against none of 59 since.
+One list is not asked for: a device's own, if it repeats `recover --from` with no commit since its own recovery, and the relays answer. A power cut can come before it has filed one. Missing a newcomer there takes a rollback of the only voter together with its relay. That includes a cut just after the file was adopted, and before the new history began. It was missed at first, and `TestARecoveryFromABackupCanBeRepeatedAfterAPowerCutAtAnyMoment` then failed in 3 runs of 45, against none of 59 since. A second model read that a disk which is rolled back to the backup's very point can probably reach this exemption too, so a newcomer is missed there if the relays have also lost the list.
 
 A newcomer that joins through a keeper shows that the voter was connected there, so the last case needs a LAN, a fourth relay, a voter that dies within a round trip, or rolled-back relays.
 

@@ -26,7 +26,8 @@ func TestARestoreTakesBackAMigrationOfALargeTable(t *testing.T) {
 		"ALTER TABLE messages RENAME TO posts; ALTER TABLE posts RENAME body TO text; CREATE TABLE other(a, b)",
 		"ALTER TABLE messages RENAME TO posts; ALTER TABLE posts RENAME TO Messages",
 	}, 2) {
-		t.Run("", func(t *testing.T) { restoresAfter(t, migrations) })
+		// The outer one waits for the inner, which is parallel, so that the pairs don't slow each other.
+		t.Run("", func(t *testing.T) { t.Run("", func(t *testing.T) { restoresAfter(t, migrations) }) })
 	}
 }
 

@@ -111,7 +111,7 @@ func (s Survivor) unlisted(heard map[ids.Device]bool) (storage []ids.Device, lac
 }
 
 // hasJustAdopted reports whether the replica is the backup itself, though the voters that this device knows are of another history.
-// Only a recovery that had passed these checks leaves it so.
+// A recovery that had passed these checks leaves it so. A rollback can too, but the list is then missing only if its relay lost it.
 func (s Survivor) hasJustAdopted() bool {
 	own := s.state()
 	return s.Backup != nil && own.History() == s.Backup.State.History() && own.Point() == s.Backup.State.Point() &&
