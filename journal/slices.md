@@ -183,6 +183,25 @@ Each cell has seeds 701, 702 and 703. **7940fab8 lost 8% of its hosts' time to o
 - Five times the peak is nearly twice the capacity. Goodput there is above what three times the peak offers, so nothing collapses, but recovery takes 9 s where 5 is the target.
 - With a third of all the machine's time stolen, 7940fab8 fell to 9% answered. The new build met no such run, so whether it would do better is not known.
 
+## After fewer bytes, on a machine that lost time
+
+`tallyfield --slice` ran on e677593b, in turns with 7940fab8, which ran only the peak. Each cell has seeds 701, 702 and 703, and no run had a violation.
+**Up to 22% of the hosts' time was stolen, so only the bytes can be trusted.** The older build's hosts were a tenth to a third dearer than on a quiet machine.
+
+| Phase | Stolen, % | Answered, % | p99 of all, ms | Of cold payments | Hosts' ms | Relays' kB | Recovered in, s |
+|---|---|---|---|---|---|---|---|
+| The peak, at 7940fab8 | 2; 14; 2 | 100; 100; 99.96 | 194; 258; 583 | 230; 305; 755 | 2.1; 2.6; 2.5 | 9.2; 9.1; 9.1 | |
+| The peak | 4; 11; 4 | 100 in each | **208; 228; 247** | **223; 243; 294** | **1.9; 2.3; 2.3** | **8.2; 8.2; 8.1** | |
+| A relay dies | 11; 9; 4 | 100 in each | 414; 480; 481 | 401; 492; 438 | 2.9; 2.9; 3.0 | 34; 27; 23 | 0; **12; 13** |
+| A host dies | 0; 8; 2 | 100 in each | 624; 648; 643 | 584; 664; 631 | 1.8; 2.2; 2.2 | 8.7; 8.5; 8.8 | 0 in each |
+| Phones return | 22; 3; 4 | **96.1**; 99.99; **99.74** | **6,007**; 910; **2,464** | 6,021; 2,432; 3,417 | 2.7; 3.1; 2.9 | 14; 45; 41 | **Not in 40; 31; 34** |
+| Three times the peak | 12; 6; 4 | **44; 79; 85** | Over 6,000 in each | | 2.2; 1.4; 1.3 | 10.3; 6.2; 6.8 | **Not in 30; 7; 9** |
+
+- Relays' bytes fell by a tenth. Hosts' time was about a tenth lower in each pair, but the ranges overlap.
+- The peak's p99 now misses 200 ms on every seed. [The beat](beat.md) adds some milliseconds, so that may not be only the machine.
+- **Returning phones and three times the peak are far worse than at 9f1b0cd0, and a regression is not excluded.** The older build did not run those phases here. With seed 701 some returning phone could not pay within 40 s. Repeat this on a quiet machine, with all phases for both builds, before any other speed work.
+- A host was resident at 2.4 to 3.0 GB at the peak, as before.
+
 ## What to speed up next
 
 1. Payday's bytes. At 5.5 kB a payment, the relays' links end its capacity before the hosts' cores do.
