@@ -1,6 +1,6 @@
 # Faults with no test yet
 
-Models saw each of these once, or found it by reading. They are where to look next. Bugs with a test are in the [known issues](../README.md#known-issues).
+Models saw each of these once, or found it by reading. They are where to look next. Bugs with a test are in the [known issues](../docs/known-issues.md).
 
 ## Could lose data or answer wrongly
 
