@@ -125,5 +125,6 @@ func (a *app) greet(node *strandline.Node, dir, url string) error {
 		"It will store a strand for anyone who gives this address to `create --host` or `hosts NAME add`:\n%s", dir, url, node.HostAddress())
 }
 
-// timeToFinish is how long a node that is stopping waits for its requests. A service manager gives it 30 s in all.
-const timeToFinish = timing.Pursuit
+// timeToFinish is how long a node that is stopping waits for its requests. One that finds no majority has been refused by then.
+// The seal comes last, and whoever stops a node may kill it soon: Docker does after 10 s.
+const timeToFinish = timing.Patience
