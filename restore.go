@@ -142,7 +142,7 @@ func (s *Strand) planRestore(ctx context.Context, file *engine.RestoreFile) ([]b
 		return nil, err
 	}
 	defer reading.Release()
-	if file.Refusal, err = s.strand().RefusalOf(reading, file.Claim()); err != nil {
+	if file.Refusal, err = s.strand().RefusalOf(reading, file.Origin); err != nil {
 		return nil, err
 	}
 	return file.Program(ctx, reading.Base.Pages, reading.Env.Position)

@@ -107,7 +107,7 @@ type mistake struct {
 }
 
 func (s *Strand) submitUndo(ctx context.Context, m *mistake, guards []programs.Statement) (Position, error) {
-	undo := programs.Undo{Position: m.position, Checked: m.checked.position, Claim: m.claim.Claim()}
+	undo := programs.Undo{Position: m.position, Checked: m.checked.position, Untouched: m.claim.Append(nil)}
 	submit := func(way engine.UndoWay) (Position, error) {
 		program, err := engine.UndoProgram(undo, m.rows, way, guards...) // which checks the values again, in its place
 		if err != nil {

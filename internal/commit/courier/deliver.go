@@ -25,8 +25,6 @@ type Answer struct {
 	Verdict *wire.Verdict
 	// Index is the log index at which the verdict holds.
 	Index uint64
-	// RestoredAt is the position of the strand's last restore as it was sent, or 0.
-	RestoredAt uint64
 	// InDoubt says that there is no verdict, and that a copy may have reached a log.
 	InDoubt bool
 }
@@ -373,7 +371,7 @@ func (m *machine) note(now time.Time, from ids.Device, p *parcel, v *wire.Verdic
 			m.window.answered(now, d.sentAt, said) // it expired in a queue
 		}
 	default:
-		p.Verdict, p.Index, p.RestoredAt = v, list.GetIndex(), list.GetRestoredAt()
+		p.Verdict, p.Index = v, list.GetIndex()
 		if current && d.inWindow {
 			m.callers.verdicts = min(m.callers.verdicts+1, fixedAfter)
 		}

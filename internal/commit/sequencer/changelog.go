@@ -35,8 +35,8 @@ func (h *head) onRecord(author ids.Device, program []byte, work func() error) er
 	err := work()
 	if b.stepIsTaken = h.position != position; b.stepIsTaken {
 		written := h.writer.Footprint()
-		if claim, isUndo := programs.Undoes(program).Claimed(); isUndo { // it may have set whole rows aside to write only these
-			written = claim.EncodeWithin(engine.MaxRecordedBytes)
+		if undo := programs.Undoes(program); undo.Position != 0 { // it may have set whole rows aside to write only these
+			written = programs.DecodeFootprint(undo.Untouched).EncodeWithin(engine.MaxRecordedBytes)
 		}
 		b.authors = append(b.authors, &changelogpb.Step{
 			Device: author[:], Member: h.roster.Devices.Get(author).Member, Restores: h.roster.Restores.Latest() == h.position,

@@ -20,14 +20,13 @@ func fileRow(restore uint64) []byte {
 }
 
 // noteForeignFile records what the file of the restore at a position claims to hold.
-func (h *head) noteForeignFile(s programs.System, file engine.Restored) (err error) {
-	claimed := file.Claimed
-	if claimed.Position == 0 {
+func (h *head) noteForeignFile(s programs.System, file engine.Origin) (err error) {
+	if file.Position == 0 {
 		return nil
 	}
-	reach := claimed.Position
-	if file.IsAncestor {
-		if reach, err = h.reachOfFilesBefore(s, claimed.Position); err != nil {
+	reach := file.Position
+	if file.Shared() != 0 {
+		if reach, err = h.reachOfFilesBefore(s, file.Position); err != nil {
 			return err
 		}
 	}

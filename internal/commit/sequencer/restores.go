@@ -20,19 +20,18 @@ import (
 //
 // Those are all since the mark's position, provided that the file is an unchanged export.
 func (h *head) noteRestore(j *job, file engine.Restored) error {
-	mark := file.Mark
 	if err := h.signTenure(); err != nil {
 		return err
 	}
 	return h.writer.System(func(s programs.System) error {
-		tenure, err := TenureAt(s, mark.Position)
+		tenure, err := TenureAt(s, file.Position)
 		if err != nil {
 			return err
 		}
 		restore := roster.Restore{Through: h.position - 1, Unsure: true}
-		if mark.Position != 0 && mark.Position < h.position && mark.Tenure == tenure {
-			restore.After, restore.Unsure = mark.Position, false
-		} else if err := h.noteForeignFile(s, file); err != nil {
+		if file.Unchanged && file.Position != 0 && file.Position < h.position && file.Tenure == tenure {
+			restore.After, restore.Unsure = file.Position, false
+		} else if err := h.noteForeignFile(s, file.Origin); err != nil {
 			return err
 		}
 		counted, err := h.roster.NoteRestoredCount(s, file.ReplacedVersion)
@@ -40,8 +39,8 @@ func (h *head) noteRestore(j *job, file engine.Restored) error {
 			return err
 		}
 		h.changeRoster(counted)
-		asOf := max(mark.Position, file.Claimed.Position)
-		if restore.Unsure && !file.IsAncestor {
+		asOf := file.Position
+		if restore.Unsure && file.Shared() == 0 {
 			asOf = h.beforeForks(asOf)
 		}
 		return h.listRestore(s, j, restore, asOf)
@@ -85,7 +84,7 @@ func (l Lineage) hasForked() bool {
 
 // Refusal says why a file may not be restored on the state, or is nil. An export has no verdicts, so rows of commits that the state
 // lacks would be written again by whoever repeats them. Where nothing says who committed the file's position, a fork is reason enough.
-func (l Lineage) Refusal(s programs.System, file engine.Claim) (refusal, _ error) {
+func (l Lineage) Refusal(s programs.System, file engine.Origin) (refusal, _ error) {
 	tenure, err := TenureAt(s, file.Position)
 	var reason string
 	switch {
@@ -98,19 +97,15 @@ func (l Lineage) Refusal(s programs.System, file engine.Claim) (refusal, _ error
 	default:
 		return nil, nil
 	}
-	upgrade := ""
-	if file.FromOldRelease {
-		upgrade = "This device's release says too little of the file: upgrade it, and try again. "
-	}
 	return failure.New(failure.Invalid, "nothing was restored: %s. Rows would come back without the record of their writes, so one that is repeated, "+
-		"or still queued, could count twice. %sLost commits come back from a backup, with `strandline recover NAME --from FILE`. "+
+		"or still queued, could count twice. Lost commits come back from a backup, with `strandline recover NAME --from FILE`. "+
 		"If you have none and accept the risk, restore a copy on which you have run `%s`, and look for doubled rows once every device has followed",
-		reason, upgrade, file.Waiver()), nil
+		reason, file.Waiver()), nil
 }
 
-// checkRestore repeats the device's check, which may have been made on another history, or by a release that allowed more.
+// checkRestore repeats the device's check, which may have been made on another history.
 func (h *head) checkRestore(j *job) (refusal, _ error) {
-	claim, isRestore := engine.RestoreClaim(j.tx.GetProgram())
+	origin, isRestore := engine.OriginOf(j.tx.GetProgram())
 	if !isRestore {
 		return nil, nil
 	}
@@ -118,7 +113,7 @@ func (h *head) checkRestore(j *job) (refusal, _ error) {
 		return nil, err
 	}
 	err := h.writer.System(func(s programs.System) (err error) {
-		refusal, err = Lineage{h.position, h.Replica.State().Config.GetCouncils(), h.roster}.Refusal(s, claim)
+		refusal, err = Lineage{h.position, h.Replica.State().Config.GetCouncils(), h.roster}.Refusal(s, origin)
 		return err
 	})
 	return refusal, err
@@ -138,14 +133,10 @@ func (h *head) checkUndo(j *job) error {
 		return err
 	}
 	if !h.roster.Members.Get(h.roster.Devices.Get(j.from).Member).Caps.Has(caps.Admin) {
-		return engine.ErrUndoNeedsAdmin() // before a claim of any size is decoded
-	}
-	claim, ok := undo.Claimed()
-	if !ok {
-		return failure.New(failure.Invalid, "nothing was undone, because this device's release can't tell whether that would harm a later commit: upgrade it")
+		return engine.ErrUndoNeedsAdmin() // before a footprint of any size is decoded
 	}
 	unseen := !h.open.recorded || undo.Checked < max(h.openedAt, h.roster.Changelog.From)
-	if unseen || h.footprints.mayMeet(undo.Checked, claim) {
+	if unseen || h.footprints.mayMeet(undo.Checked, programs.DecodeFootprint(undo.Untouched)) {
 		return engine.ErrOvertaken
 	}
 	return nil

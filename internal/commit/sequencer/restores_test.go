@@ -11,15 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-func TestTheLeaderJudgesTheRestoresOfEveryRelease(t *testing.T) {
-	type step []any
-	claim := func(position, shared int64) step {
-		return step{"SELECT strand_restore_of(ifnull(?, x''), ?, ?)", []byte{}, position, shared}
-	}
-	proof := func(position, tenure int64) step {
-		return step{"SELECT strand_restore_of(?, ?, ?)", position, tenure, true}
-	}
-	tenure := func(name int64, waived bool) step { return step{"SELECT ? AS tenure, ? AS waived", name, waived} }
+func TestTheLeaderJudgesARestoreByItsFilesOrigin(t *testing.T) {
 	pool := engine.NewPool(t.TempDir())
 	defer pool.Close()
 	w, err := pool.NewWriter(pages.Empty{})
@@ -33,35 +25,35 @@ func TestTheLeaderJudgesTheRestoresOfEveryRelease(t *testing.T) {
 	}); err != nil {
 		t.Fatal(err)
 	}
+	export := func(position, tenure uint64) engine.Origin {
+		return engine.Origin{Mark: engine.Mark{Position: position, Tenure: tenure}, Unchanged: true, Sound: true}
+	}
 	for name, c := range map[string]struct {
-		steps            []step
+		origin           engine.Origin
 		plain, afterFork bool
 	}{
-		"an ancestor, edited":           {[]step{claim(15, 15), proof(0, 0), tenure(7, false)}, true, true},
-		"the first position":            {[]step{claim(1, 1), proof(1, 0), tenure(0, false)}, true, true},
-		"a forgotten tenure":            {[]step{claim(5, 5), proof(5, 6), tenure(6, false)}, true, false},
-		"no mark":                       {[]step{claim(0, 0), proof(0, 0), tenure(0, false)}, true, false},
-		"a position that was lost":      {[]step{claim(21, 21), proof(21, 7), tenure(7, false)}, false, false},
-		"a position to come":            {[]step{claim(31, 31), proof(31, 8), tenure(8, false)}, false, false},
-		"waived":                        {[]step{claim(31, 0), proof(0, 0), tenure(0, true)}, true, true},
-		"level 3, an ancestor":          {[]step{claim(15, 15), proof(15, 7)}, true, true},
-		"level 3, edited":               {[]step{claim(15, 15), proof(0, 0)}, true, false},
-		"level 3, lost":                 {[]step{claim(21, 0), proof(21, 7)}, false, false},
-		"level 3, lost and edited":      {[]step{claim(21, 0), proof(0, 0)}, false, false},
-		"level 3, judged on other rows": {[]step{claim(21, 21), proof(21, 7)}, false, false},
-		"level 2, an ancestor":          {[]step{proof(15, 7)}, true, true},
-		"level 2, lost":                 {[]step{proof(21, 7)}, false, false},
-		"level 1":                       {nil, true, false},
+		"an ancestor":              {export(15, 7), true, true},
+		"an ancestor, edited":      {engine.Origin{Mark: export(15, 7).Mark}, true, true},
+		"the first position":       {export(1, 0), true, true},
+		"a forgotten tenure":       {export(5, 6), true, false},
+		"no mark":                  {engine.Origin{}, true, false},
+		"a position that was lost": {export(21, 7), false, false},
+		"lost and edited":          {engine.Origin{Mark: export(21, 7).Mark}, false, false},
+		"a position to come":       {export(31, 8), false, false},
+		"waived":                   {engine.Origin{Mark: engine.Mark{Position: 31}, Waived: true}, true, true},
 	} {
 		program := programs.StepWriter{Steps: (&programs.Header{Mode: programs.ModeOneShot, Flags: programs.FlagRestore}).Append(nil)}
-		for _, s := range append([]step{{"SELECT require(1, 'a guard')"}}, c.steps...) {
-			args, err := programs.AppendArgs(nil, s[1:], nil)
+		for _, s := range []programs.Statement{{SQL: "SELECT require(1, 'a guard')"}, c.origin.Statement()} {
+			args, err := programs.AppendArgs(nil, s.Args, nil)
 			if err != nil {
 				t.Fatal(err)
 			}
-			program.Add(s[0].(string), args)
+			program.Add(s.SQL, args)
 		}
-		file, _ := engine.RestoreClaim(program.Steps)
+		file, _ := engine.OriginOf(program.Steps)
+		if file != c.origin {
+			t.Errorf("%s arrives as %+v", name, file)
+		}
 		for kept, want := range []bool{c.plain, c.afterFork} {
 			r := &roster.Roster{}
 			r.Closure = &wire.Closure{Kept: make([]*wire.Choice, kept)}

@@ -24,8 +24,6 @@ func editOf(sql string, s *sqltext.Shape) edit {
 		return columnEditOf(sql)
 	case s.Verb == caps.Insert && (s.Table == "sqlite_schema" || s.Table == "sqlite_master"):
 		return dumpedTableOf(sql)
-	case s.Verb == caps.Update && s.Table == "sqlite_schema":
-		return respellingOf(sql)
 	}
 	return nil
 }

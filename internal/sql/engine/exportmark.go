@@ -21,10 +21,7 @@ type Mark struct {
 
 // Restored describes the file that a restore has put back.
 type Restored struct {
-	// Mark is zero unless it was an export, and unchanged. Claimed is the one that it bore, even as a dump or after an edit.
-	Mark, Claimed Mark
-	// IsAncestor says that the strand holds all the commits that it claims.
-	IsAncestor bool
+	Origin
 	// ReplacedVersion is the user_version that the strand had before.
 	ReplacedVersion int64
 }

@@ -42,7 +42,7 @@ func TestAnExportWithOneBitFlippedIsRefused(t *testing.T) {
 	file, err := OpenRestoreFile(background, path, TempSpace{Dir: t.TempDir()})
 	must(t, err)
 	defer file.Close()
-	if file.mark != (Mark{}) || file.Claim().Position != 2 {
-		t.Errorf("it proves %v, and claims %v", file.mark, file.Claim())
+	if file.Unchanged || file.Position != 2 {
+		t.Errorf("its origin is %+v", file.Origin)
 	}
 }

@@ -82,40 +82,30 @@ func describeImportError(ctx context.Context, path string, err error) error {
 	return failure.New(code, "import %s: %v", path, err)
 }
 
-// origin says whether a file is a strand's export, or a dump of one, and who that strand's members are.
-type origin struct {
-	// shared is a position up to which the file has had all the strand's commits, or 0. Only a restore knows it.
-	shared uint64
-
+// Imported describes a file that has been imported.
+type Imported struct {
+	Origin
+	// exported says that it is a strand's export, or a dump of one, and members has the ids of that strand's.
 	exported bool
 	members  [][]any
-	// mark is set if it is an export that is unchanged, and sound if nothing in that was in quarantine.
-	mark  Mark
-	sound bool
-	// claimed is the mark that it bears, changed or not.
-	claimed Mark
-	waived  bool
 	// lacksVersion says that it is a script which doesn't say what its user_version is.
 	lacksVersion bool
 }
 
-// readOrigin describes the file of which f is a copy, given that file's header.
-func (f *plainFile) readOrigin(header string) (origin, error) {
-	exported, err := f.isExport()
-	if !exported {
-		return origin{claimed: f.readMark(), waived: f.hasWaiver()}, err
-	}
-	mark, claimed := Mark{}, f.readMark()
-	if f.isUnchanged(header) {
-		mark = claimed
+// describe is for the file of which f is a copy, given that file's header.
+func (f *plainFile) describe(header string) (o Imported, err error) {
+	o.Mark, o.Waived = f.readMark(), f.hasWaiver()
+	if o.exported, err = f.isExport(); !o.exported {
+		return o, err
 	}
 	suspects, unlisted := f.query(`SELECT 1 FROM ` + quarantineView)
-	members, err := f.query(`SELECT id FROM strand_members`)
-	sound := mark != Mark{} && unlisted == nil && len(suspects) == 0
-	return origin{exported: true, members: members, mark: mark, claimed: claimed, waived: f.hasWaiver(), sound: sound}, err
+	o.Unchanged = o.Mark != Mark{} && f.isUnchanged(header)
+	o.Sound = o.Unchanged && unlisted == nil && len(suspects) == 0
+	o.members, err = f.query(`SELECT id FROM strand_members`)
+	return o, err
 }
 
-func importInto(ctx context.Context, path, target string, tmp TempSpace) (o origin, err error) {
+func importInto(ctx context.Context, path, target string, tmp TempSpace) (o Imported, err error) {
 	input, err := os.Open(path)
 	if err != nil {
 		return o, err
@@ -152,7 +142,7 @@ func importInto(ctx context.Context, path, target string, tmp TempSpace) (o orig
 	}
 	if err == nil {
 		err = withFile(ctx, target, "rwc", func(f *plainFile) (err error) {
-			if o, err = f.readOrigin(header); err != nil {
+			if o, err = f.describe(header); err != nil {
 				return err
 			}
 			o.lacksVersion = !hasVersion
@@ -163,7 +153,7 @@ func importInto(ctx context.Context, path, target string, tmp TempSpace) (o orig
 			if err := f.checkDefaults(target, ambiguous); err != nil {
 				return err
 			}
-			if err := f.becomeStrand(o.exported); err != nil || !o.sound {
+			if err := f.becomeStrand(o.exported); err != nil || !o.Sound {
 				return err
 			}
 			return f.exec(quarantineOf(nil))

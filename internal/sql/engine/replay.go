@@ -41,6 +41,9 @@ func (c *conn) runProgram(ctx context.Context, env programs.Env, program []byte,
 			return err
 		}
 		c.world.own = env.Position + 1 // whatever snapshot the device had
+		if r.Flags&programs.FlagRestore != 0 {
+			c.restored, _ = OriginOf(program)
+		}
 		if q != nil {
 			o.Wrote, err = q.finish()
 		} else {

@@ -53,13 +53,12 @@ func (c *conn) beginRestore() error {
 	_, quotes := c.db.Config(sqlite3.DBCONFIG_DQS_DDL, true) // as when a stored schema is loaded
 	_, triggers := c.db.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, false)
 	_, defensive := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, false)
-	return errors.Join(quotes, triggers, defensive, c.exec("PRAGMA ignore_check_constraints = ON"),
-		c.db.CreateFunction(noteOrigin, 3, sqlite3.DIRECTONLY, c.noteOrigin))
+	return errors.Join(quotes, triggers, defensive, c.exec("PRAGMA ignore_check_constraints = ON"))
 }
 
 // finishRestore precedes the commit. The indexes and rows have been built afresh, but FTS5's parts were copied as they are.
 func (c *conn) finishRestore() error {
-	if !c.restored.sound {
+	if !c.restored.Sound {
 		if err := c.checkCopiedSearches(everyTable); err != nil {
 			return err
 		}
@@ -72,8 +71,8 @@ type RestoreFile struct {
 	path, dir string
 	tmp       TempSpace
 	// What a strand has held is put back even if it breaks a foreign key.
-	origin
-	// Refusal is why the strand doesn't take its claim, or nil. The caller sets it for [RestoreFile.Program].
+	Imported
+	// Refusal is why the strand doesn't take a file of that origin, or nil. The caller sets it for [RestoreFile.Program].
 	Refusal error
 	// PartBytes, unless 0, is for tests: the size at which the program and each of its parts end.
 	PartBytes int
@@ -83,9 +82,6 @@ type RestoreFile struct {
 	sent map[string]bool
 }
 
-// Claim returns what the file says of its commits, even as a dump or after an edit.
-func (b *RestoreFile) Claim() Claim { return Claim{Mark: b.claimed, Waived: b.waived} }
-
 // OpenRestoreFile takes whatever [Import] does. Its copies live in tmp.
 func OpenRestoreFile(ctx context.Context, path string, tmp TempSpace) (*RestoreFile, error) {
 	dir, err := importFolder(path, tmp.Dir)
@@ -93,7 +89,7 @@ func OpenRestoreFile(ctx context.Context, path string, tmp TempSpace) (*RestoreF
 		return nil, err
 	}
 	b := &RestoreFile{path: path, dir: dir, tmp: tmp}
-	if b.origin, err = importInto(ctx, path, b.wanted(), tmp); err != nil {
+	if b.Imported, err = importInto(ctx, path, b.wanted(), tmp); err != nil {
 		return nil, errors.Join(describeImportError(ctx, path, err), b.Close())
 	}
 	return b, nil
@@ -130,7 +126,7 @@ func (b *RestoreFile) program(ctx context.Context, current pages.Source, positio
 	if err != nil {
 		return nil, err
 	}
-	r := &restore{origin: b.origin, suspect: suspect}
+	r := &restore{Imported: b.Imported, suspect: suspect}
 	if earlier != nil {
 		r.mayDiffer = earlier.suspects
 	}
@@ -155,9 +151,7 @@ func (b *RestoreFile) write(ctx context.Context, r *restore, held string, mayReb
 		} else if err != nil {
 			return err
 		}
-		if r.file = f; !b.waived {
-			r.shared = r.claimed.Position
-		}
+		r.file = f
 		if err := cmp.Or(b.checkOrigin(f), b.Refusal, b.checkVersion(f), r.listObjects()); err != nil {
 			return err
 		}
@@ -211,7 +205,7 @@ func (o object) quoted() string { return sqlite3.QuoteIdentifier(o.name) }
 // restore writes one program. Its connection has the file as main, and the strand's snapshot as held.
 type restore struct {
 	file *plainFile
-	origin
+	Imported
 	// suspect names the held tables that can't be trusted to differ from the file's only as they seem to.
 	suspect []string
 	// mayDiffer has the only rows that need comparing, of the tables that it names. A patch fills differing likewise,
@@ -284,7 +278,8 @@ func (o object) owner() string {
 func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, error) {
 	r.steps, r.err = programs.StepWriter{Steps: restoreHeader()}, nil
 	r.add("SELECT require("+guard+" = ?, ?)", value, overtaken)
-	r.addClaim()
+	origin := r.Statement()
+	r.add(origin.SQL, origin.Args...)
 	each := func(objects []object, kind string, do func(object)) {
 		for _, o := range objects {
 			// Triggers have names of their own, which may be a table's.
@@ -326,7 +321,7 @@ func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, 
 			FROM pragma_foreign_key_check`
 	if !r.exported {
 		r.add(orphans)
-	} else if r.waived { // the file's members and devices may be among what the strand has lost
+	} else if r.Waived { // the file's members and devices may be among what the strand has lost
 		r.add(orphans + ` WHERE parent LIKE 'strand\_%' ESCAPE '\'`)
 	}
 	return r.finish()

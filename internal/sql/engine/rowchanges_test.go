@@ -18,7 +18,7 @@ func FuzzDecodeChanges(f *testing.F) {
 			t.Fatalf("%d changes came back as %d: %v", len(changes), len(again), err)
 		}
 		for _, way := range []UndoWay{RowByRow, WithKeysOff, SettingAside} {
-			_, _ = UndoProgram(programs.Undo{Position: 1, Claim: ClaimOf(changes, nil).Claim()}, changes, way) // it must not panic
+			_, _ = UndoProgram(programs.Undo{Position: 1, Untouched: ClaimOf(changes, nil).Append(nil)}, changes, way) // it must not panic
 		}
 	})
 }

@@ -123,7 +123,7 @@ func (c *conn) restoreCounters() error {
 	if !c.hasTable(owedCounters) {
 		return nil
 	}
-	return inTurn(c.createCounters, func() error { return c.exec(oweCounters, int64(min(c.restored.shared, c.world.own-1))) }, c.raiseCounters)
+	return inTurn(c.createCounters, func() error { return c.exec(oweCounters, int64(min(c.restored.Shared(), c.world.own-1))) }, c.raiseCounters)
 }
 
 // raiseCounters pays what is owed to the tables that now exist.

@@ -27,7 +27,7 @@ type transaction struct {
 	leaves   rowSet // see noteLeaf
 	erasures erasures
 
-	restored    origin // of the file that it restores
+	restored    Origin // of the file that it restores
 	undoes      uint64 // the position of the commit that it reverses
 	touches     touches
 	overwritten map[string]columnSet // see noteOverwrite

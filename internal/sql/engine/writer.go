@@ -132,8 +132,7 @@ func (w *Writer) runOnce(ctx context.Context, env programs.Env, program []byte, 
 func (c *conn) complete(o *Outcome) {
 	o.Err, o.ToldTime = asShortage(o.Err), c.world.toldTime
 	if o.Wrote && c.restoring {
-		o.Restored = &Restored{Mark: c.restored.mark, Claimed: c.restored.claimed, IsAncestor: c.restored.shared != 0}
-		o.Restored.ReplacedVersion = int64(int32(userVersion(c.file.first[:])))
+		o.Restored = &Restored{Origin: c.restored, ReplacedVersion: int64(int32(userVersion(c.file.first[:])))}
 	}
 	if o.Wrote {
 		if o.Undid = c.undoes; c.world.notified != nil {

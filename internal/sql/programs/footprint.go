@@ -1,7 +1,6 @@
 package programs
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -160,17 +159,4 @@ func decodePatches(encoded []byte, next func(*Decoder) Patch) (f Footprint) {
 		}
 	}
 	return f
-}
-
-// claimMark starts no list of row ids, which is what an undo had in place of a claim before level 3.
-// A leader of that time takes what it can't read for every id.
-const claimMark = "\xff\xff\xff\x7f"
-
-// Claim encodes the footprint as [Undo.Claim].
-func (f Footprint) Claim() []byte { return f.Append([]byte(claimMark)) }
-
-// Claimed decodes [Undo.Claim]. It reports false for an undo that was made before level 3.
-func (u Undo) Claimed() (Footprint, bool) {
-	encoded, marked := bytes.CutPrefix(u.Claim, []byte(claimMark))
-	return DecodeFootprint(encoded), marked
 }

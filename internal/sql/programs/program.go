@@ -66,7 +66,7 @@ func (h *Header) Append(b []byte) []byte {
 		b = AppendBool(binary.AppendUvarint(b, h.Position), h.stale)
 	}
 	if h.Flags&FlagUndo != 0 {
-		b = AppendBytes(binary.AppendUvarint(binary.AppendUvarint(b, h.Undoes.Position), h.Undoes.Checked), h.Undoes.Claim)
+		b = AppendBytes(binary.AppendUvarint(binary.AppendUvarint(b, h.Undoes.Position), h.Undoes.Checked), h.Undoes.Untouched)
 	}
 	return AppendBytes(b, h.Taken)
 }

@@ -57,7 +57,7 @@ func (t *Record) NoteUse(flags byte) { t.header.Flags = flags }
 // Reach is the set of things that statements can write.
 type Reach byte
 
-// Its members. An earlier release takes either for WritesStrand.
+// Its members.
 const (
 	WritesStrand Reach = 1 << iota
 	WritesTemporary

@@ -69,9 +69,9 @@ type OneShotOptions struct {
 // Undo names a commit to reverse.
 type Undo struct {
 	Position uint64
-	// No later commit up to the position Checked had written any of its values. Claim is the [Footprint.Claim] of those.
-	Checked uint64
-	Claim   []byte
+	// No later commit up to the position Checked had written any of its values. Untouched is the encoded [Footprint] of those.
+	Checked   uint64
+	Untouched []byte
 }
 
 // System runs the node's own SQL, with full authority. Statements are cached.

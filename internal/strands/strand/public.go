@@ -27,7 +27,7 @@ func (s *Strand) markAt(r *localtxn.Reading, position uint64) (mark engine.Mark,
 }
 
 // RefusalOf says why a file may not be restored on a reading, or is nil.
-func (s *Strand) RefusalOf(r *localtxn.Reading, file engine.Claim) (refusal, _ error) {
+func (s *Strand) RefusalOf(r *localtxn.Reading, file engine.Origin) (refusal, _ error) {
 	err := s.local.Device.Pool.System(r.Base, func(sys programs.System) (err error) {
 		refusal, err = sequencer.Lineage{Position: r.Env.Position, Councils: r.Snapshot.Config.GetCouncils(), Roster: r.Snapshot.Roster}.Refusal(sys, file)
 		return err
