@@ -839,3 +839,10 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | Change | Verdict |
 |---|---|
 | `TestARestoreTakesBackAMigrationOfALargeTable` plays its seven migrations two at a time, each pair on a new network. It injects no fault. Under the race detector it had gone from 22 s to 60, the life of a test's network, probably since restores lost `realign` and send the table again. The migrations and checks are the same, and the slowdown is a known issue | **Slightly looser.** All seven migrations and checks remain, but it has four minutes and not one, and at most two restores accumulate, not seven. The slowdown that failed it now passes |
+
+### Earlier releases' restores
+
+| Change | Verdict |
+|---|---|
+| `TestTheLeaderJudgesTheRestoresOfEveryRelease` became `TestTheLeaderJudgesARestoreByItsFilesOrigin`. Its eight cases of programs from levels 1 to 3 went, since level 4's form refuses those before they are read. It gained two cases, and checks that each origin arrives whole. It injects no fault | PENDING |
+| `TestAnEarlierReleasesRestoreIsRefusedOnlyAfterARecovery` and `TestAnEarlierReleasesRestoreIsRefusedAfterAChoice` became `TestARestoreOfAFileWithNoMarkIsRefused…`. Their program lost a step that only level 2 sent, and the first looks for "has been recovered" in the refusal, in place of "upgrade it" | PENDING |
