@@ -19,7 +19,7 @@ import (
 // In the output shown, … stands for any text, and alone on a line for any lines.
 func TestManual(t *testing.T) {
 	t.Parallel()
-	for _, page := range []string{"tutorial", "going-live", "operations", "pools", "migrations"} {
+	for _, page := range []string{"tutorial", "idempotency", "going-live", "operations", "pools", "migrations"} {
 		t.Run(page, func(t *testing.T) {
 			t.Parallel()
 			text, err := os.ReadFile("../../docs/" + page + ".md")
