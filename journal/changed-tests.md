@@ -846,3 +846,8 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 |---|---|
 | `TestTheLeaderJudgesTheRestoresOfEveryRelease` became `TestTheLeaderJudgesARestoreByItsFilesOrigin`. Its eight cases of programs from levels 1 to 3 went, since level 4's form refuses those before they are read. It gained two cases, and checks that each origin arrives whole. It injects no fault | PENDING |
 | `TestAnEarlierReleasesRestoreIsRefusedOnlyAfterARecovery` and `TestAnEarlierReleasesRestoreIsRefusedAfterAChoice` became `TestARestoreOfAFileWithNoMarkIsRefused…`. Their program lost a step that only level 2 sent, and the first looks for "has been recovered" in the refusal, in place of "upgrade it" | PENDING |
+### An old phone's own commit
+
+| Change | Verdict |
+|---|---|
+| `TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesItsOwnCommit` was expected to fail, and asked the rule of placing about one message. That message can no longer arise, so it now plays the whole story on the real leader, and demands both refusals. The ledger's model keeps its 390 seeds, and has 240 more | PENDING |

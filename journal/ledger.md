@@ -210,11 +210,37 @@ The reader was a model.
 **A phone that only queues need not be refused for good.** The fifth release takes no position from a refusal, but does from the answer to any call, and it calls for its outline by itself. That answer had no position, and now has. It is as true as a read's, and counts only for writes that are queued afterwards. The leader also stops saying that such a phone's outline is current, since it saves the outline at once and the position later. That costs it one small call for each start.
 On the real programs, with the least key life cut to 2 s, a phone of a54737ec that was killed after each payment had its backlog and all three later payments refused. Now only the backlog is. A backup, an export, a restore and a recovery worked across the leap, and an old copy followed it.
 
-**A rollback after the rise can still let a repeat through.** An old phone sends the later of the position that it knew and that of its own last commit. The leader tells the second by its row for that phone, which a rollback loses too. So let an old backlog's first write have no key and commit, the strand lose that unnoticed and pass that position again, and the rest be sent only then. Its bytes are those of a phone that has read. A recovery is no such case, since it records its fork. This is by reading, and shown only on the rule. It is a known issue.
+**A rollback after the rise can still let a repeat through.** An old phone sends the later of the position that it knew and that of its own last commit. The leader tells the second by its row for that phone, which a rollback loses too. So let an old backlog's first write have no key and commit, the strand lose that unnoticed and pass that position again, and the rest be sent only then. Its bytes are those of a phone that has read. A recovery is no such case, since it records its fork. This is by reading, and shown only on the rule. It [has been closed](#no-commit-before-the-proof).
 
 The third release sends the highest number in place of a position, so reading doesn't help it. The manual had said that it would.
 
 **The plants' one failure.** `reused-key-hides-a-payment` had once gone unfound, and its output was not kept. Built once and run 42 times, on one core and four, it was found three times in each. The likely cause is that the build cache was then losing files, which the check would report as a miss. It now says when a plant didn't build.
+
+### No commit before the proof
+
+After that rollback the leader has the same pages and the same message as if the phone had read. So nothing that it stores can help, and the commit itself must not happen, or not look like a read.
+
+**An old device gets no queued commit beyond the leap until it has shown that it heard of the leap.** Its writes go in order. So by induction, a position beyond the leap shows that this write or an earlier one was queued after it, whatever the strand has lost since.
+
+| Option | Why not |
+|---|---|
+| Refuse only a write that has others behind it | A machine can be paused with its last message on the way, and a repeat queued behind that. Level 2 doesn't say what follows |
+| Give such commits positions of a reserved kind, which prove nothing | It refuses least. But half of all positions would refuse half of the phones that have read, and rare ones need a leap before each such write and another after it |
+| Call the commit another attempt's, which the phone doesn't count as its own | The fifth release would then not ask whether the strand still has it, and its next run's writes would be out of turn |
+| Trust only a row that says that the backlog has ended | Every old phone would lose a backlog, even one that has read |
+| Refuse the whole backlog | Chosen. The others were weighed on paper |
+
+Listing every way in which an old phone's position can rise found three more of the kind. Each paid twice or gave the position away in a test, and is closed.
+
+| The position came from | Now |
+|---|---|
+| A refusal that names a clone's commit | A write that may precede the leap gets its verdict, and not that refusal |
+| A commit after a later forgetting had replaced the horizon, if the rollback loses both | Later horizons keep the leap |
+| A commit of level 3, after a reboot's leap that the strand lost. The rise leaps only to the horizon's time, and the next reboot passes that commit | Positions below the end of that next leap are doubted, as those below a recovery are |
+
+**What got worse.** In a strand that may have dropped a key, an old phone that slept through the rise now has its writes with no key rejected too, where they committed. So has one whose first commits since the rise a recovery loses, as it sends them again. The third release never sends a position, so unless it joined lately it can queue nothing there until it is upgraded. Its direct writes work.
+
+The model has 120 more seeds, in which the strand goes back while old backlogs are half sent. With the rule taken out, it finds a write that ran twice 4 times (`rollback-hides-its-own-commit`). The rule also hid the two plants of backlogs, whose own commits it now prevents. So another 120 seeds have phones whose last commits level 3 made after a leap that is lost.
 
 ## Costs
 

@@ -341,12 +341,3 @@ func TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesWhatAnEarlierLevelDropped(
 		}
 	}
 }
-
-// This test is expected to fail: it passes only for as long as the fault is there.
-// The backlog's first write had no key, and committed at 105. The strand has lost that, and has since passed that position.
-func TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesItsOwnCommit(t *testing.T) {
-	queue, horizon := Queue{LatestCommit: 8, NextMadeAfter: Present, Position: 110}, roster.Forgetting{Position: 15, Inherited: true, LeaptTo: 100}
-	if madeAfter, _ := queue.Place(&wire.Transaction{Key: "rent", UnknownFrom: 106}, true, roster.Forgettings{horizon}); madeAfter < horizon.Position {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
-	}
-}

@@ -39,6 +39,9 @@ type Facts struct {
 	OfAnotherMember bool
 	// Expired says that its own time limit has passed, and OutOfTurn that its device may have committed writes which it queued later.
 	Expired, OutOfTurn bool
+	// MayPrecedeLeap says that its device is below level 4, and may have queued it before hearing of the leap after the rise.
+	// Its commit would pass for proof that the writes behind it came after that.
+	MayPrecedeLeap bool
 	// Now is the strand's time.
 	Now time.Time
 }
@@ -103,6 +106,8 @@ func (f Facts) decide() Decision {
 		return f.refuseForGood(cancelled())
 	case f.Expired:
 		return f.refuseForGood(rejected(textExpired))
+	case f.MayPrecedeLeap && f.Kind == Attempt:
+		return f.refuseForGood(rejected(textBeforeLeap))
 	case f.OutOfTurn:
 		return f.refuseForGood(rejected(textOutOfTurn))
 	case f.Kind == Withdrawal:
@@ -128,7 +133,7 @@ func (f Facts) check(d Decision) {
 	switch {
 	case (d.Action == Run) != (d.Verdict == nil), d.Action == Refuse && d.Verdict.GetFailure() == nil:
 		panic("ledger: a write must either run or have a verdict")
-	case d.Action == Run && (f.Kind != Attempt || f.Earlier != nil || f.Denial != nil || f.BroughtBackBy != 0):
+	case d.Action == Run && (f.Kind != Attempt || f.Earlier != nil || f.Denial != nil || f.BroughtBackBy != 0 || f.MayPrecedeLeap):
 		panic("ledger: a write would run that may not")
 	case changesKey && slices.ContainsFunc(f.Key.Rows, func(r Row) bool { return r.Expiry > freedBy }):
 		panic("ledger: a key would get a second outcome")

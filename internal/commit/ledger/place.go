@@ -63,13 +63,22 @@ type Queue struct {
 // A rollback may have given a forgetting a position that the device had heard of before, and it sends no mark. Its date is no
 // better, since level 3 moves that on in a machine that has been paused. So it follows none since its admission, except by a leap.
 func (q Queue) Place(tx *wire.Transaction, isLast bool, forgettings roster.Forgettings) (madeAfter, next uint64) {
-	madeAfter, next = q.byPosition(tx, isLast)
+	madeAfter, next = q.byPosition(tx, isLast && !q.MayPrecedeLeap(tx, forgettings.Horizon()))
 	for _, f := range forgettings {
 		if madeAfter != Present && f.Position > q.Joined && !f.IsShownBy(madeAfter) {
 			madeAfter = min(madeAfter, f.Position-1)
 		}
 	}
 	return madeAfter, next
+}
+
+// MayPrecedeLeap returns [Facts.MayPrecedeLeap] for that device's next write.
+//
+// The row tells the device's own commit from a position that it has heard of, but a rollback loses the row with the commit. So the
+// device gets no commit beyond the leap until it shows that it had heard of that. Its writes go in order, so none from before is then left.
+func (q Queue) MayPrecedeLeap(tx *wire.Transaction, horizon roster.Forgetting) bool {
+	madeAfter, _ := q.byPosition(tx, false)
+	return madeAfter < horizon.LeaptTo && q.Joined < min(horizon.Position, horizon.LeaptTo)
 }
 
 func (q Queue) byPosition(tx *wire.Transaction, isLast bool) (madeAfter, next uint64) {

@@ -14,6 +14,8 @@ const (
 	textExpired   = "expired before it could be sent"
 	textOutOfTurn = "it came back from a backup or copy that lacks other queued writes of this device, " +
 		"which have committed and may have been queued later; if it is still wanted, make it again"
+	textBeforeLeap = "this device runs an earlier release, and can't show that it queued the write after the strand's upgrade. " +
+		"The write was not run, since a repeat behind it could then pay twice. Upgrade the device, or read from the strand, and make it again"
 	textOfAnotherMember = "it was queued by a member whose admission the strand has lost, and this device is now another member's"
 )
 

@@ -312,7 +312,7 @@ func (h *head) findVerdict(j *job) error {
 		h.open.uncertain = true
 	default:
 		var lacking error
-		if lacking, err = h.memory.lacksEarlierWrite(j); err != nil {
+		if lacking, err = h.lacksEarlierWrite(j); err != nil {
 			return err
 		}
 		if reason := cmp.Or(lacking, h.stillness.refusal(j), session.admit(j), h.memory.roomForVerdict(session.share)); reason != nil {

@@ -49,7 +49,7 @@ func (h *head) gather(j *job, member string) (f ledger.Facts, err error) {
 	}
 	var isPlaced bool
 	if f.MadeAfter, isPlaced = line.Place(j.tx, j.submit.GetOrdered()); !isPlaced {
-		if f.MadeAfter, err = h.placeInOldQueue(j); err != nil {
+		if err := h.placeInOldQueue(j, &f); err != nil {
 			return f, err
 		}
 	}

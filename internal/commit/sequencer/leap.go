@@ -3,6 +3,7 @@ package sequencer
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -99,7 +100,9 @@ func (h *head) leapPast(at time.Time, reason string) error {
 	h.position, h.signed = council.Beyond(from, at), true
 	b.leap = h.position - from
 	h.Logger.Info("the positions leap, since "+reason, "from", from, "to", h.position)
-	return h.writer.System(func(s programs.System) error { return signLeap(s, h.nonce, from, h.position) })
+	return h.writer.System(func(s programs.System) error {
+		return errors.Join(signLeap(s, h.nonce, from, h.position), h.noteLeap(s))
+	})
 }
 
 // nameLeader precedes the cut of a batch.

@@ -79,10 +79,19 @@ func (h *head) leapAfterRise() (bool, error) {
 		return false, err
 	}
 	// Going no further keeps it below a recovery that these voters have yet to hear of.
-	if err := h.leapPast(time.Unix(horizon.SpentBy, 0), "an earlier level may have dropped keys"); err != nil {
-		return false, err
-	}
+	return true, h.leapPast(time.Unix(horizon.SpentBy, 0), "an earlier level may have dropped keys")
+}
+
+// noteLeap records where the first two leaps after an inherited forgetting have led.
+func (h *head) noteLeap(s programs.System) error {
 	forgettings := slices.Clone(h.roster.Forgettings)
-	forgettings[0].LeaptTo = h.position
-	return true, h.writer.System(func(s programs.System) error { return h.noteForgettings(s, forgettings) })
+	switch horizon := forgettings.Horizon(); {
+	case horizon.Inherited && horizon.LeaptTo == 0:
+		forgettings[0].LeaptTo = h.position
+	case horizon.LeaptTo != 0 && horizon.LeaptAgainTo == 0:
+		forgettings[0].LeaptAgainTo = h.position
+	default:
+		return nil
+	}
+	return h.noteForgettings(s, forgettings)
 }

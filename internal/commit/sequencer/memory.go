@@ -211,19 +211,19 @@ func (s *session) admit(j *job) error {
 
 // lacksEarlierWrite gives a reason to refuse a queued write if the strand has lost the one that committed before it,
 // or has one that its device doesn't know of.
-func (m *memory) lacksEarlierWrite(j *job) (reason, err error) {
+func (h *head) lacksEarlierWrite(j *job) (reason, err error) {
 	after := j.tx.GetAfter()
 	if after == nil {
-		return m.mayBeOvertaken(j)
+		return h.mayBeOvertaken(j)
 	}
-	s, err := m.load(sessionName{device: j.from, incarnation: after.GetIncarnation()})
+	s, err := h.memory.load(sessionName{device: j.from, incarnation: after.GetIncarnation()})
 	if err != nil {
 		return nil, err
 	}
 	if s.GetHighest() < after.GetSequence() {
 		return failure.New(failure.Conflict, "the strand has lost a queued write that had committed"), nil
 	}
-	return m.mayBeOvertaken(j)
+	return h.mayBeOvertaken(j)
 }
 
 // recall returns a transaction's earlier verdict, or nil if it has none.

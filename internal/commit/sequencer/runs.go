@@ -28,23 +28,26 @@ func (m *memory) isOutOfTurn(j *job) (bool, error) {
 }
 
 // mayBeOvertaken gives a reason to refuse a queued write that is out of turn, if the run that queued it may still be there.
-func (m *memory) mayBeOvertaken(j *job) (reason, err error) {
-	outOfTurn, err := m.isOutOfTurn(j)
+func (h *head) mayBeOvertaken(j *job) (reason, err error) {
+	outOfTurn, err := h.memory.isOutOfTurn(j)
 	if !outOfTurn || !j.tx.GetOwnRun() {
 		return nil, err
 	}
-	queue, err := m.queueOf(j.from)
+	queue, err := h.oldQueue(j.from)
+	if err != nil || j.tx.GetMadeAfter() == nil && queue.MayPrecedeLeap(j.tx, h.roster.Forgettings.Horizon()) {
+		return nil, err // its run would send it again with that commit's position, as if it had heard of the leap
+	}
 	refusal := failure.New(failure.Overloaded, "another run of this device has committed a queued write meanwhile")
-	return failure.Overtaken(refusal, queue.GetLatestCommit()), err
+	return failure.Overtaken(refusal, queue.LatestCommit), nil
 }
 
-// placeInOldQueue returns [ledger.Facts.MadeAfter] for a queued write from below level 4.
-func (h *head) placeInOldQueue(j *job) (uint64, error) {
-	row, err := h.memory.queueOf(j.from)
+func (h *head) oldQueue(device ids.Device) (ledger.Queue, error) {
+	row, err := h.memory.queueOf(device)
 	if err != nil {
-		return 0, err
+		return ledger.Queue{}, err
 	}
-	queue := ledger.Queue{LatestCommit: row.GetLatestCommit(), NextMadeAfter: ledger.Present, Joined: h.roster.Devices.Get(j.from).Since, Position: h.position}
+	queue := ledger.Queue{LatestCommit: row.GetLatestCommit(), NextMadeAfter: ledger.Present, Joined: h.roster.Devices.Get(device).Since, Position: h.position}
+	queue.Forked = max(h.roster.Forgettings.Horizon().LeaptAgainTo, 1) - 1
 	for _, c := range h.Replica.State().Config.GetCouncils() {
 		if council.IsRecovery(c) {
 			queue.Forked = max(queue.Forked, c.GetOrigin())
@@ -56,6 +59,15 @@ func (h *head) placeInOldQueue(j *job) (uint64, error) {
 	if row.NextMadeAfter != nil {
 		queue.NextMadeAfter = row.GetNextMadeAfter()
 	}
+	return queue, nil
+}
+
+// placeInOldQueue completes the facts of a queued write from below level 4.
+func (h *head) placeInOldQueue(j *job, f *ledger.Facts) error {
+	queue, err := h.oldQueue(j.from)
+	if err != nil {
+		return err
+	}
 	all := j.submit.GetTransactions()
 	saysIfFollowed := h.LacksLeaps == nil || !h.LacksLeaps(j.from) // both came with one level
 	isLast := saysIfFollowed && !j.submit.GetFollowed() && len(all) > 0 && all[len(all)-1] == j.tx
@@ -63,7 +75,8 @@ func (h *head) placeInOldQueue(j *job) (uint64, error) {
 	if next != ledger.Present {
 		j.nextMadeAfter = &next
 	}
-	return madeAfter, nil
+	f.MadeAfter, f.MayPrecedeLeap = madeAfter, queue.MayPrecedeLeap(j.tx, h.roster.Forgettings.Horizon())
+	return nil
 }
 
 // noteQueued follows the verdict on a queued write. share pays for the row.

@@ -24,11 +24,22 @@ type Forgetting struct {
 	Inherited bool `json:",omitempty"`
 	// LeaptTo is where the positions have leapt after an inherited one, or 0 if they have yet to.
 	// No history gave out so high a position before SpentBy, not even one that a rollback has lost.
+	// A horizon that replaces it keeps this and the next, since a rollback can bring it back.
 	LeaptTo uint64 `json:",omitempty"`
+	// LeaptAgainTo is where the next leap has led, which passed the positions that a lost history of level 3 may have leapt to.
+	LeaptAgainTo uint64 `json:",omitempty"`
 }
 
 // IsShownBy reports whether a device that has heard of a position has thereby heard of the strand since the forgetting.
-func (f Forgetting) IsShownBy(position uint64) bool { return f.LeaptTo != 0 && position >= f.LeaptTo }
+func (f Forgetting) IsShownBy(position uint64) bool {
+	return f.Inherited && f.LeaptTo != 0 && position >= f.LeaptTo
+}
+
+// replacing returns it as the horizon after another.
+func (f Forgetting) replacing(horizon Forgetting) Forgetting {
+	f.LeaptTo, f.LeaptAgainTo = horizon.LeaptTo, horizon.LeaptAgainTo
+	return f
+}
 
 // Mark tells it from any other, in any history, and from one that has its position after a rollback. The zero value's is 0.
 func (f Forgetting) Mark() uint64 {
@@ -74,7 +85,7 @@ func (f Forgettings) At(position uint64) (_ Forgetting, ok bool) {
 
 // Once returns the list after an admin's commit has forgotten all that is spent.
 func (f Forgettings) Once(position uint64, now time.Time) Forgettings {
-	return Forgettings{{Position: position, SpentBy: max(now.Unix(), f.Latest().SpentBy)}}
+	return Forgettings{Forgetting{Position: position, SpentBy: max(now.Unix(), f.Latest().SpentBy)}.replacing(f.Horizon())}
 }
 
 // stepsPerLife is how often a standing order frees keys.
@@ -96,24 +107,28 @@ func (f Forgettings) Step(position uint64, now time.Time, life time.Duration, is
 		f = f[1:]
 	}
 	if !isHeld {
-		horizon = f[0]
+		horizon = f[0].replacing(horizon)
 	}
 	return slices.Concat(Forgettings{horizon}, f[1:], Forgettings{{Position: position, SpentBy: now.Unix()}})
 }
 
-// NeedsLeap reports whether a device of some level can queue keyed writes only once it has heard of a position beyond the leap.
-func (f Forgettings) NeedsLeap(l level.Level) bool { return l < level.Ledger && f.Horizon().Inherited }
+// NeedsLeap reports whether a device of some level can queue writes only once it has heard of a position beyond the leap.
+func (f Forgettings) NeedsLeap(l level.Level) bool {
+	return l < level.Ledger && f.Horizon().LeaptTo != 0
+}
 
 func decodeForgettings(stored []*rosterpb.Forgetting) (f Forgettings) {
 	for _, m := range stored {
-		f = append(f, Forgetting{m.GetPosition(), m.GetSpentBy(), m.GetInherited(), m.GetLeaptTo()})
+		f = append(f, Forgetting{m.GetPosition(), m.GetSpentBy(), m.GetInherited(), m.GetLeaptTo(), m.GetLeaptAgainTo()})
 	}
 	return f
 }
 
 func (f Forgettings) encode() (stored []*rosterpb.Forgetting) {
 	for _, forgetting := range f {
-		stored = append(stored, &rosterpb.Forgetting{Position: forgetting.Position, SpentBy: forgetting.SpentBy, Inherited: forgetting.Inherited, LeaptTo: forgetting.LeaptTo})
+		stored = append(stored, &rosterpb.Forgetting{
+			Position: forgetting.Position, SpentBy: forgetting.SpentBy, Inherited: forgetting.Inherited, LeaptTo: forgetting.LeaptTo, LeaptAgainTo: forgetting.LeaptAgainTo,
+		})
 	}
 	return stored
 }

@@ -12,13 +12,14 @@ var runsLedgerPlants = flag.Bool("ledger-plants", false, "build and run the ledg
 
 const (
 	ledgerDir = "internal/commit/ledger/"
-	placing   = "	madeAfter, next = q.byPosition(tx, isLast)\n"
+	placing   = "	madeAfter, next = q.byPosition(tx, isLast && !q.MayPrecedeLeap(tx, forgettings.Horizon()))\n"
 	isRecent  = " && tx.GetQueuedMs()/1000 >= forgettings.Horizon().SpentBy { return Present, next }\n"
 )
 
 var (
-	takesNewerExports = edit{"internal/commit/sequencer/restores.go", "case file.Waived || err != nil:", "case true:"}
-	guessesNothing    = edit{ledgerDir + "place.go", "return hasCommitted || file.Reach != Present && madeAfter < file.Reach", "return hasCommitted && false"}
+	takesNewerExports  = edit{"internal/commit/sequencer/restores.go", "case file.Waived || err != nil:", "case true:"}
+	commitsBeforeProof = edit{ledgerDir + "place.go", "return madeAfter < horizon.LeaptTo &&", "return false && madeAfter < horizon.LeaptTo &&"}
+	guessesNothing     = edit{ledgerDir + "place.go", "return hasCommitted || file.Reach != Present && madeAfter < file.Reach", "return hasCommitted && false"}
 )
 
 // ledgerPlants are bugs that releases have had, and mistakes that the rules invite, with what the ledger's model must say of each.
@@ -35,7 +36,8 @@ var ledgerPlants = map[string]struct {
 	"paused-machine-dates-a-write":     {"a write ran twice", []edit{{ledgerDir + "place.go", placing, placing + "if tx.GetQueuedMs() != 0 && tx.GetWaitedMs() == 0" + isRecent}}},
 	"own-commit-places-a-backlog":      {"a write ran twice", []edit{{ledgerDir + "place.go", "min(known, q.NextMadeAfter)", "known"}}},
 	"lost-commit-places-a-backlog":     {"a write ran twice", []edit{{ledgerDir + "place.go", "max(q.LatestCommit, q.Forked)", "q.LatestCommit"}}},
-	"rollback-places-an-old-phone":     {"a write ran twice", []edit{{ledgerDir + "place.go", "!f.IsShownBy(madeAfter) {", "(!f.Inherited || tx.GetQueuedMs() != 0 && tx.GetQueuedMs()/1000 < f.SpentBy) {"}}},
+	"rollback-places-an-old-phone":     {"a write ran twice", []edit{{ledgerDir + "place.go", "!f.IsShownBy(madeAfter) {", "(!f.Inherited || tx.GetQueuedMs() != 0 && tx.GetQueuedMs()/1000 < f.SpentBy) {"}, commitsBeforeProof}},
+	"rollback-hides-its-own-commit":    {"a write ran twice", []edit{commitsBeforeProof}},
 	"own-clock-places-an-upgraded-one": {"a write ran twice", []edit{{ledgerDir + "place.go", "tx.GetWaitedMs() == 0 && ", ""}}},
 	"upgrade-is-no-forgetting":         {"a write ran twice", []edit{{ledgerDir + "upgrade.go", "now.Sub(r.Founded()) < life", "true"}}},
 	"expired-key-swallows-a-write":     {"an old commit swallowed a new write", []edit{{ledgerDir + "ledger.go", " || row.Expiry <= f.Now.Unix()", ""}}},

@@ -1772,6 +1772,7 @@ type Forgetting struct {
 	SpentBy       int64                  `protobuf:"varint,2,opt,name=spent_by,json=spentBy,proto3" json:"spent_by,omitempty"` // Unix seconds
 	Inherited     bool                   `protobuf:"varint,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	LeaptTo       uint64                 `protobuf:"varint,5,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
+	LeaptAgainTo  uint64                 `protobuf:"varint,6,opt,name=leapt_again_to,json=leaptAgainTo,proto3" json:"leapt_again_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1830,6 +1831,13 @@ func (x *Forgetting) GetInherited() bool {
 func (x *Forgetting) GetLeaptTo() uint64 {
 	if x != nil {
 		return x.LeaptTo
+	}
+	return 0
+}
+
+func (x *Forgetting) GetLeaptAgainTo() uint64 {
+	if x != nil {
+		return x.LeaptAgainTo
 	}
 	return 0
 }
@@ -2590,13 +2598,14 @@ const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\rJoinedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\t\x10\n" +
-	"\"\x82\x01\n" +
+	"\"\xa8\x01\n" +
 	"\n" +
 	"Forgetting\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x19\n" +
 	"\bspent_by\x18\x02 \x01(\x03R\aspentBy\x12\x1c\n" +
 	"\tinherited\x18\x04 \x01(\bR\tinherited\x12\x19\n" +
-	"\bleapt_to\x18\x05 \x01(\x04R\aleaptToJ\x04\b\x03\x10\x04\"\x9a\x01\n" +
+	"\bleapt_to\x18\x05 \x01(\x04R\aleaptTo\x12$\n" +
+	"\x0eleapt_again_to\x18\x06 \x01(\x04R\fleaptAgainToJ\x04\b\x03\x10\x04\"\x9a\x01\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12(\n" +
 	"\x10replace_after_ms\x18\x02 \x01(\x03R\x0ereplaceAfterMs\x12\x1f\n" +
