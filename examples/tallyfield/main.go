@@ -1,7 +1,7 @@
 // Tallyfield is a mutual-credit wallet, as static files on Strandline's npm package.
 //
-// With no flags it starts a village to play in: a relay, three members' computers and a server for the files, all in
-// this process. With -out it only writes the files.
+// With no flags it starts a village to play in: a relay, three members' computers, two hosts and a server for the
+// files, all in this process. With -out it only writes the files.
 package main
 
 import (

@@ -3,23 +3,43 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/strandline/strandline"
 )
 
-// Ben skips the page and sends his own SQL.
-func TestTheSchemaStopsADishonestMember(t *testing.T) {
-	ctx := t.Context()
-	v, err := startVillage(ctx)
+func newVillage(t *testing.T) *village {
+	v, err := startVillage(t.Context())
+	check(t, err)
+	t.Cleanup(func() { _ = v.close() })
+	return v
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = v.close() })
+}
+
+// wantRows compares a query's rows, or else its error's code.
+func wantRows(t *testing.T, s *strandline.Strand, query string, want any) {
+	t.Helper()
+	result, err := s.Query(t.Context(), strandline.SQL(query))
+	if code, ok := want.(strandline.Code); ok && !errors.Is(err, code) || !ok && (err != nil || fmt.Sprint(result.Rows) != want) {
+		t.Errorf("%s: got %v, %v, want %v", query, result.Rows, err, want)
+	}
+}
+
+// Ben skips the page and sends his own SQL.
+func TestTheSchemaStopsADishonestMember(t *testing.T) {
+	ctx := t.Context()
+	v := newVillage(t)
 	ada, ben := v.circles[0], v.circles[1]
 	ledger := func() (text string) {
-		for _, table := range []string{"accounts", "payments", "messages"} {
+		for _, table := range []string{"accounts", "payments", "messages", "dms"} {
 			result, err := ada.Query(ctx, strandline.SQL("SELECT * FROM "+table))
 			if err != nil {
 				t.Fatal(err)
@@ -30,15 +50,15 @@ func TestTheSchemaStopsADishonestMember(t *testing.T) {
 	}
 	before := ledger()
 
-	const toAda = "(SELECT id FROM strand_members WHERE name = 'Ada')"
+	const toAda = "(SELECT id FROM people WHERE name = 'Ada')"
 	for attempt, want := range map[string]strandline.Code{
 		"INSERT INTO pay VALUES (uuid7(), " + toAda + ", 156, '')":                                    strandline.ErrRejected, // he has 155
-		"INSERT INTO pay SELECT uuid7(), " + toAda + ", 100, '' FROM accounts":                        strandline.ErrRejected,
+		"INSERT INTO pay SELECT uuid7(), " + toAda + ", 100, '' FROM people":                          strandline.ErrRejected,
 		"INSERT INTO pay VALUES (uuid7(), " + toAda + ", -5, '')":                                     strandline.ErrRejected,
 		"INSERT INTO pay VALUES (uuid7(), " + toAda + ", 0.5, '')":                                    strandline.ErrRejected,
 		"INSERT INTO pay VALUES (uuid7(), " + toAda + ", NULL, '')":                                   strandline.ErrRejected,
 		"INSERT INTO pay VALUES (uuid7(), 'nobody', 1, '')":                                           strandline.ErrRejected,
-		"INSERT INTO pay SELECT id, " + toAda + ", 1, '' FROM payments LIMIT 1":                       strandline.ErrRejected,
+		"INSERT INTO pay SELECT id, " + toAda + ", 1, '' FROM my_payments LIMIT 1":                    strandline.ErrRejected,
 		"INSERT INTO say VALUES (uuid7(), hex(zeroblob(1e6)))":                                        strandline.ErrRejected,
 		"INSERT INTO say VALUES (uuid7(), CAST(x'5A6FEB' AS TEXT))":                                   strandline.ErrRejected,
 		"INSERT INTO say VALUES (uuid7(), CAST(x'5A00EB' AS TEXT))":                                   strandline.ErrRejected,
@@ -47,12 +67,17 @@ func TestTheSchemaStopsADishonestMember(t *testing.T) {
 		"INSERT INTO say VALUES (uuid7(), '  ')":                                                      strandline.ErrRejected,
 		"INSERT INTO pay VALUES (uuid7(), " + toAda + ", 1.5, '')":                                    strandline.ErrRejected,
 		"INSERT OR IGNORE INTO pay VALUES (uuid7(), " + toAda + ", 156, '')":                          strandline.ErrForbidden,
-		"REPLACE INTO pay SELECT id, " + toAda + ", 1, '' FROM payments LIMIT 1":                      strandline.ErrForbidden,
+		"REPLACE INTO pay SELECT id, " + toAda + ", 1, '' FROM my_payments LIMIT 1":                   strandline.ErrForbidden,
 		"INSERT INTO payments VALUES (NULL, uuid7(), " + toAda + ", strand_member(), 50, '', 0)":      strandline.ErrForbidden,
 		"INSERT INTO messages VALUES (NULL, uuid7(), " + toAda + ", 'I owe Ben everything I own', 0)": strandline.ErrForbidden,
 		"UPDATE accounts SET credit = 1e9":                                                            strandline.ErrForbidden,
-		"DELETE FROM payments":                                                                        strandline.ErrForbidden,
-		"DROP TRIGGER pay":                                                                            strandline.ErrForbidden,
+		"INSERT INTO tell VALUES (uuid7(), 'nobody', 'hello')":                                        strandline.ErrRejected,
+		"INSERT INTO tell VALUES (uuid7(), " + toAda + ", hex(zeroblob(2001)))":                       strandline.ErrRejected,
+		"INSERT INTO tell VALUES (uuid7(), " + toAda + ", CAST(x'5A6FEB' AS TEXT))":                   strandline.ErrRejected,
+		"INSERT INTO tell SELECT id, " + toAda + ", 'again' FROM my_dms LIMIT 1":                      strandline.ErrRejected,
+		"INSERT INTO dms VALUES (NULL, uuid7(), " + toAda + ", strand_member(), 'forged', 0)":         strandline.ErrForbidden,
+		"DELETE FROM payments": strandline.ErrForbidden,
+		"DROP TRIGGER pay":     strandline.ErrForbidden,
 	} {
 		if _, err := ben.Exec(ctx, attempt); !errors.Is(err, want) {
 			t.Errorf("%s: got %v, want %s", attempt, err, want)
@@ -66,13 +91,71 @@ func TestTheSchemaStopsADishonestMember(t *testing.T) {
 	}
 }
 
+func TestAMemberSeesOnlyItsOwnPaymentsAndMessages(t *testing.T) {
+	v := newVillage(t)
+	ben, cleo := v.circles[1], v.circles[2]
+	wantRows(t, cleo, "SELECT memo FROM my_payments", "[[Pruning the apple trees] [Sourdough and eggs]]")
+	wantRows(t, cleo, "SELECT balance FROM account", "[[-16]]")
+	wantRows(t, cleo, "SELECT name FROM people ORDER BY name", "[[Ada] [Ben] [Cleo]]")
+	wantRows(t, cleo, "SELECT count(*) FROM me, my_devices", "[[1]]")
+	wantRows(t, cleo, "SELECT count(*) FROM my_dms", "[[0]]")
+	wantRows(t, ben, "SELECT count(*) FROM my_dms", "[[2]]")
+	for _, hidden := range []string{"accounts", "payments", "dms", "pay", "tell", "strand_devices", "strand_invitations"} {
+		wantRows(t, cleo, "SELECT * FROM "+hidden, strandline.ErrForbidden)
+	}
+}
+
+// A market's tables are large, and a view is computed whole.
+func TestNoPersonalViewScansItsTable(t *testing.T) {
+	ada := newVillage(t).circles[0]
+	for _, view := range []string{"account", "my_payments", "my_dms"} {
+		result, err := ada.Query(t.Context(), strandline.SQL("EXPLAIN QUERY PLAN SELECT * FROM "+view))
+		check(t, err)
+		if plan := fmt.Sprint(result.Rows); strings.Contains(plan, "SCAN") || !strings.Contains(plan, "SEARCH") {
+			t.Errorf("%s: %s", view, plan)
+		}
+	}
+}
+
+// Earlier releases' circles were made from a script, so they count no migration.
+func TestTheMigrationsMakeAPublicCirclePrivate(t *testing.T) {
+	ctx, v := t.Context(), newVillage(t)
+	ada, err := v.nodes[0].Create(ctx, "old", strandline.CreateOptions{As: "Ada", From: "schema.sql", DefaultCan: memberCan})
+	check(t, err)
+	var members []*strandline.Strand
+	for _, node := range v.nodes[1:3] {
+		invitation, err := ada.Invite(ctx, strandline.InviteOptions{})
+		check(t, err)
+		member, err := node.Join(ctx, invitation.Link, strandline.JoinOptions{})
+		check(t, err)
+		members = append(members, member)
+	}
+	ben, cleo := members[0], members[1]
+	_, err = ada.Exec(ctx, "INSERT INTO accounts(member, credit) SELECT id, 10 FROM strand_members")
+	check(t, err)
+	_, err = ben.Exec(ctx, "INSERT INTO pay VALUES (uuid7(), ?, 1, 'before')", ada.Member())
+	check(t, err)
+	wantRows(t, cleo, "SELECT memo FROM payments", "[[before]]")
+	v.nodes[1].Suspend()
+	queued, err := ben.Queue(ctx, []strandline.Statement{strandline.SQL("INSERT INTO pay(id, payee, amount, memo) VALUES (uuid7(), ?, 2, 'asleep')", ada.Member())})
+	check(t, err)
+
+	migrations, err := readMigrations()
+	check(t, err)
+	_, err = ada.Migrate(ctx, migrations)
+	check(t, err)
+	v.nodes[1].Resume()
+	if write, err := ben.Await(ctx, queued); err != nil || write.State != strandline.Committed {
+		t.Fatalf("%+v, %v", write, err)
+	}
+	wantRows(t, ben, "SELECT memo, balance FROM my_payments, account ORDER BY seq", "[[before -3] [asleep -3]]")
+	wantRows(t, cleo, "SELECT memo FROM my_payments", "[]")
+	wantRows(t, cleo, "SELECT memo FROM payments", strandline.ErrForbidden)
+}
+
 func TestQueuedWritesSurviveAMigration(t *testing.T) {
 	ctx := t.Context()
-	v, err := startVillage(ctx)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = v.close() })
+	v := newVillage(t)
 	ada, ben := v.circles[0], v.circles[1]
 	v.nodes[1].Suspend()
 	// These are the page's statements.
@@ -82,7 +165,9 @@ func TestQueuedWritesSurviveAMigration(t *testing.T) {
 	message, sayErr := ben.Queue(ctx, []strandline.Statement{strandline.SQL("INSERT INTO say(id, body) VALUES (?, ?)", strings.Repeat("2", 36), "Thanks")})
 
 	// Each table and view gains a column. Dropping a view drops its trigger, so that is made again as it was.
-	_, triggers, _ := strings.Cut(string(schema), "CREATE TRIGGER")
+	first, err := os.ReadFile("schema.sql")
+	check(t, err)
+	_, triggers, _ := strings.Cut(string(first), "CREATE TRIGGER")
 	migration, err := strandline.Script(`
 		ALTER TABLE payments ADD receipt TEXT; DROP VIEW pay; CREATE VIEW pay AS SELECT receipt, id, payee, amount, memo FROM payments;
 		ALTER TABLE messages ADD topic TEXT; DROP VIEW say; CREATE VIEW say AS SELECT topic, id, body FROM messages;

@@ -38,7 +38,11 @@ func buildSite(ctx context.Context, out, pool string) error {
 		return err
 	}
 	built = filepath.Join(built, "static")
-	settings, _ := json.Marshal(map[string]string{"pool": pool, "schema": string(schema), "can": memberCan}) // strings always encode
+	migrations, err := readMigrations()
+	if err != nil {
+		return err
+	}
+	settings, _ := json.Marshal(map[string]any{"pool": pool, "migrations": migrations, "can": memberCan}) // strings always encode
 	if err := os.WriteFile(filepath.Join(built, "circles.json"), settings, 0o644); err != nil {
 		return err
 	}

@@ -2,34 +2,41 @@ package main
 
 import (
 	"context"
-	_ "embed"
+	"embed"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline"
 )
 
-//go:embed schema.sql
-var schema []byte
+//go:embed migrations
+var migrationFiles embed.FS
 
-// memberCan is all that a member needs. The schema's triggers do the rest.
-const memberCan = "read,insert:pay,insert:say,devices"
+func readMigrations() ([]strandline.Migration, error) {
+	folder, _ := fs.Sub(migrationFiles, "migrations") // the name is valid
+	return strandline.ReadMigrations(folder)
+}
 
-// village is a whole network on loopback, in a temporary folder. Ada, Ben and Cleo each have a computer that stores
-// the strand, since a browser can't.
+// memberCan is what a member starts with. The migrations grant the rest, and so confine it.
+const memberCan = "insert:pay,insert:say,devices"
+
+// village is a whole network on loopback, in a temporary folder. Ada, Ben and Cleo each have a computer. Ada's stores the
+// strand, with two hosts. The others are confined, so they have no copy.
 type village struct {
 	dir         string
 	pushOrigins []string
 	relay       *strandline.Relay
-	// nodes are those computers, and circles the strand on each.
+	// nodes are those computers and then the hosts, and circles the strand on each computer.
 	nodes   []*strandline.Node
 	circles []*strandline.Strand
 }
 
-var villagers = []string{"Ada", "Ben", "Cleo"}
+var villagers, hosts = []string{"Ada", "Ben", "Cleo"}, []string{"mill", "library"}
 
 func startVillage(ctx context.Context, pushOrigins ...string) (*village, error) {
 	dir, err := os.MkdirTemp("", "tallyfield")
@@ -51,9 +58,10 @@ func (v *village) openNodes(context.Context) (err error) {
 	if v.relay, err = strandline.StartRelay(config); err != nil {
 		return err
 	}
-	for _, name := range villagers {
+	for i, name := range slices.Concat(villagers, hosts) {
 		node, err := strandline.Open(strandline.Config{
 			Dir: filepath.Join(v.dir, name), Relays: []string{v.relay.Address()}, Listen: "127.0.0.1:0", PushOrigins: v.pushOrigins,
+			Host: i >= len(villagers),
 		})
 		if err != nil {
 			return err
@@ -64,17 +72,25 @@ func (v *village) openNodes(context.Context) (err error) {
 }
 
 func (v *village) formCircle(ctx context.Context) error {
-	path := filepath.Join(v.dir, "schema.sql")
-	if err := os.WriteFile(path, schema, 0o600); err != nil {
+	migrations, err := readMigrations()
+	if err != nil {
 		return err
 	}
-	ada, err := v.nodes[0].Create(ctx, "tallyfield", strandline.CreateOptions{As: villagers[0], From: path, DefaultCan: memberCan})
+	ada, err := v.nodes[0].Create(ctx, "tallyfield", strandline.CreateOptions{As: villagers[0], DefaultCan: memberCan})
 	if err != nil {
 		return err
 	}
 	v.circles = append(v.circles, ada)
+	if _, err := ada.Migrate(ctx, migrations); err != nil {
+		return err
+	}
+	for _, host := range v.nodes[len(villagers):] {
+		if err := ada.AddHost(ctx, host.HostAddress()); err != nil {
+			return err
+		}
+	}
 	for i, name := range villagers[1:] {
-		invitation, err := ada.Invite(ctx, strandline.InviteOptions{Can: memberCan + ",storage"})
+		invitation, err := ada.Invite(ctx, strandline.InviteOptions{})
 		if err != nil {
 			return err
 		}
@@ -84,7 +100,7 @@ func (v *village) formCircle(ctx context.Context) error {
 		}
 		v.circles = append(v.circles, circle)
 	}
-	_, err = ada.Exec(ctx, "INSERT INTO accounts(member, credit) SELECT id, 200 FROM strand_members")
+	_, err = ada.Exec(ctx, "INSERT INTO accounts(member, credit) SELECT id, 200 FROM people")
 	return err
 }
 
@@ -92,6 +108,7 @@ func (v *village) formCircle(ctx context.Context) error {
 func (v *village) trade(ctx context.Context) error {
 	ada, ben, cleo := v.circles[0], v.circles[1], v.circles[2]
 	const pay, say = "INSERT INTO pay(id, payee, amount, memo) VALUES (uuid7(), ?, ?, ?)", "INSERT INTO say(id, body) VALUES (uuid7(), ?)"
+	const tell = "INSERT INTO tell(id, recipient, body) VALUES (uuid7(), ?, ?)"
 	for _, step := range []struct {
 		by *strandline.Strand
 		do strandline.Statement
@@ -101,6 +118,8 @@ func (v *village) trade(ctx context.Context) error {
 		{cleo, strandline.SQL(pay, ben.Member(), 40, "Pruning the apple trees")},
 		{cleo, strandline.SQL(say, "Plums are ripe. 6 a basket, or pick your own for 3.")},
 		{ben, strandline.SQL(say, "I'm taking the van to town on Friday. Anyone need a lift?")},
+		{ada, strandline.SQL(tell, ben.Member(), "Is there room in the van for two crates?")},
+		{ben, strandline.SQL(tell, ada.Member(), "Plenty. I leave at nine.")},
 	} {
 		if _, err := step.by.Batch(ctx, []strandline.Statement{step.do}); err != nil {
 			return err
@@ -109,10 +128,10 @@ func (v *village) trade(ctx context.Context) error {
 	return nil
 }
 
-// awaitVoters waits until Ben and Cleo vote. Links then name all three.
+// awaitVoters waits until the hosts vote. Links then name all three.
 func (v *village) awaitVoters(ctx context.Context) error {
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		if status, err := v.circles[0].Status(ctx); err != nil || len(status.Storage) == len(villagers) {
+		if status, err := v.circles[0].Status(ctx); err != nil || len(status.Storage) == 1+len(hosts) {
 			return err
 		}
 	}

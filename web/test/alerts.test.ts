@@ -39,5 +39,5 @@ void test('a payee whose wallet is closed is notified, by its latest subscriptio
   await control.send('ServiceWorker.deliverPushMessage', { origin, registrationId: await registrationId, data: '' })
   await eventually(() => worker.evaluate(() => 'shown' in globalThis), true)
   const shown = await ada.page.evaluate(async () => (await (await navigator.serviceWorker.ready).getNotifications()).map(({ body }) => body))
-  assert.deepEqual(shown, ['Open the wallet to check for a new payment.'])
+  assert.deepEqual(shown, ['Open the wallet to check for a new payment or message.'])
 })

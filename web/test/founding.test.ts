@@ -54,13 +54,32 @@ void test('a member starts two circles, invites another to both, and comes back 
   await next.page.getByRole('link', { name: /Garden-club/ }).tap()
   await next.page.waitForURL(address => address.href !== choir)
   await next.shows('#spendable', /^0 to spend/)
+
+  // Ben is confined. He too starts a circle, and comes back to all three.
+  await ben.shows('#members .amount', '')
+  await start(ben, 'Darts')
+  await ben.tap('Make a paper key')
+  await ben.tap('Make it')
+  const his = await ben.takeLink(), back = await Wallet.visit(await Phone.start(t), url)
+  await ben.shows('#toast', 'Your paper key works.')
+  await back.page.getByLabel('Paper key').fill(his)
+  await back.tap('Come back')
+  await back.shows('#question', /back in Choir, Darts, Garden-club/)
+  await back.tap('Go on')
+  await back.shows('#balance', '+4')
+  await back.pay('Ada', 1)
+  await back.shows('#balance', '+3')
+  await back.shows('#members .amount', '')
+  await ben.page.getByRole('link', { name: /Choir/ }).tap()
+  await ben.shows('#spendable', /removed from the circle/)
 })
 
 void test('a founder is warned before she removes her computer, and a spare link leaves its invitations alone', async t => {
-  const data = newFolder(), schema = `${process.env.CHECKOUT}/examples/tallyfield/schema.sql`
+  const data = newFolder(), migrations = `${process.env.CHECKOUT}/examples/tallyfield/migrations`
   await serve(/\n/, 'strandline', ['node', '--data', data, '--json'])
   const cli = async <T>(...args: string[]) => JSON.parse((await run('strandline', [...args, '--json', '--data', data])).stdout) as T
-  await cli('create', 'club', '--as', 'Ada', '--from', schema, '--pool', pool)
+  await cli('create', 'club', '--as', 'Ada', '--pool', pool)
+  await cli('migrate', 'club', migrations)
   const { link } = await cli<{ link: string }>('invite', 'club', '--device', '--page', url)
   const ada = await Wallet.joined(t, link)
   await cli('invite', 'club', '--device', '--can', 'storage')
@@ -83,7 +102,7 @@ void test('a tab that closes halfway loses neither a new circle, nor a paper key
   await phone.context.addInitScript(pool => {
     if (location.protocol !== 'http:' || localStorage.getItem('visited')) return
     localStorage.setItem('visited', 'yes')
-    const real = fetch, settings = { pool, can: 'read', schema: 'DELETE FROM nowhere' }
+    const real = fetch, settings = { pool, can: 'insert:pay', migrations: [{ name: '001_ledger.sql', sql: 'DELETE FROM nowhere' }] }
     window.fetch = (what, how) => what === 'circles.json' ? Promise.resolve(Response.json(settings)) : real(what, how)
   }, pool)
   const ada = await Wallet.visit(phone, url)

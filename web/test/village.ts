@@ -38,6 +38,12 @@ export class Wallet {
     await this.tap('Post')
   }
 
+  async tell(recipient: string, text: string) {
+    await this.page.locator('#tell:not([aria-busy]) select').selectOption({ label: `\u2068${recipient}\u2069` })
+    await this.page.getByLabel('Direct message').fill(text)
+    await this.tap('Send')
+  }
+
   /** The text that can be seen in some elements, without the marks that isolate names. */
   async text(selector: string) {
     return (await this.page.locator(`${selector}:visible`).allInnerTexts()).join('\n').replace(/[\u2068\u2069]/g, '')

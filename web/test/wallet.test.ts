@@ -77,6 +77,17 @@ void test('the village', async village => {
     await ada.photograph('posts')
   })
 
+  await village.test('a third member sees neither a direct message, nor a payment, nor a balance', async () => {
+    await ben.tell('Ada', 'Between us')
+    await ada.shows('#dms li:first-child', /Between us\s+From Ben/)
+    await ben.shows('#dms li:first-child', /Between us\s+To Ada/)
+    await ben.post('Afterwards')
+    await dara.shows('#messages li:first-child', /Afterwards/)
+    assert.doesNotMatch(await dara.text('#wallet'), /Between us|Jam|Bicycle/)
+    assert.equal(await dara.text('#members .amount'), '')
+    await ada.shows('#members li:has-text("Cleo") .amount', '−16')
+  })
+
   await village.test('it can be installed, and opens offline after a kill, where payments wait', async t => {
     let cleo = await Wallet.joined(t, links.cleo)
     const { phone } = cleo

@@ -3,25 +3,28 @@
 import { open, StrandlineError, type Device, type Statement, type Write } from 'strandline'
 import { offerAlerts } from './alerts.js'
 import { parseAmount } from './amount.js'
-import { circle, finishCircle, followLink, goTo, nameThisBrowser, offerCircles } from './circles.js'
+import { circle, finishCircle, followLink, goTo, migrate, nameThisBrowser, offerCircles } from './circles.js'
 import { letBackIn, removeDevice } from './devices.js'
 import { $, setText } from './dom.js'
 import { agreed, ask, complain, onSubmit, showLink, toast, wordsFor } from './forms.js'
-import { ledgerQuery, pay, say, setCredit, type Ledger, type List } from './ledger.js'
+import { allows, listOf, pay, queries, say, setCredit, tell, type Ledger, type List, type Part } from './ledger.js'
 import { forgetAll, remember, showLost } from './lost.js'
+import { fromPublic, publicQuery } from './public.js'
 import { keepWhile, takeUnqueued } from './unqueued.js'
-import { describe, draw, unconfirmedPayments, type Actions, type State } from './view.js'
+import { describe, draw, membersFound, unconfirmedPayments, type Actions, type State } from './view.js'
 import { dropLink, triedLink, welcome } from './welcome.js'
 import { noteJoined, showWiped, wasWiped } from './wiped.js'
 
 let device: Device, joined = false
-const blank = (): State => ({ position: 0, outbox: [], link: 'connecting', removed: false, persistent: false, devices: [], turned: { payments: [], messages: [] } })
+const blank = (): State => ({
+  parts: {}, positions: {}, missing: new Set(), outbox: [], link: 'connecting', removed: false, persistent: false, devices: [], turned: { payments: [], messages: [], dms: [] },
+})
 let state = blank()
 
 function update() {
   if (!state.ledger) return
   // A committed write needs no more attention once the ledger on the page shows it.
-  const shown = (write: Write) => write.state === 'committed' && (write.position ?? 0) <= state.position
+  const shown = (write: Write) => write.state === 'committed' && (write.position ?? 0) <= (state.positions[listOf(write)] ?? 0)
   const dismiss = (id: string) => void device.dismiss(id).catch(() => undefined) // another tab may be first
   for (const write of state.outbox.filter(shown)) {
     const words = describe(write, state.ledger)
@@ -31,6 +34,7 @@ function update() {
   showLost(state.outbox, dismiss)
   state.outbox = state.outbox.filter(write => !shown(write))
   draw(state, state.ledger, actions)
+  followAccounts(state.ledger)
   $('#waiting').hidden = true
   $('#wallet').hidden = false
 }
@@ -46,42 +50,107 @@ async function learnDevices({ me, devices }: Ledger) {
   update()
 }
 
-let stopWatching: (() => void) | undefined, stopWatchingOutbox: typeof stopWatching
+/** What ends each part's live query, or its wait to try again. */
+const watching = new Map<Part, () => void>()
+let stopWatchingOutbox: (() => void) | undefined, accountsAsked: string[] = []
 
-/** Watches the pages that the member has turned to. Only the newest are kept for when there is no network. */
-function watchLedger() {
-  const [payments, messages] = [state.turned.payments.at(-1), state.turned.messages.at(-1)]
-  stopWatching?.()
+function unwatch(part: Part) {
+  watching.get(part)?.()
+  watching.delete(part)
+}
+
+/** Gives a part's query, for the page that the member has turned to. Only the newest are kept for when there is no network. */
+function queryOf(part: Part): [Statement, keep?: string] {
+  const before = (list: List) => state.turned[list].at(-1) ?? Infinity
+  if (part === 'accounts') return [queries.accounts(accountsAsked)]
+  if (part === 'members') return [queries.members(), part]
+  if (part !== 'public') return [queries[part](before(part)), before(part) === Infinity ? part : undefined]
+  return [publicQuery(before('payments'), before('messages')), Math.min(before('payments'), before('messages')) === Infinity ? 'ledger' : undefined]
+}
+
+function watch(part: Part) {
+  unwatch(part)
+  const [query, keep] = queryOf(part), hasBalance = part === 'payments' || part === 'public'
   let troubled = false
-  stopWatching = device.watch<{ ledger: string }>(ledgerQuery(payments, messages), ({ rows, position, stale }) => {
-    state.ledger = JSON.parse(rows[0]!.ledger) as Ledger
-    state.position = position
-    state.link = !stale ? 'fresh' : troubled ? 'offline' : 'connecting'
-    refuseLink()
-    if (!stale) learnDevices(state.ledger).catch(() => devicesAsked = '')
+  watching.set(part, device.watch<{ ledger: string }>(query, ({ rows, position, stale }) => {
+    Object.assign(state.parts, part === 'public' ? fromPublic(rows[0]!.ledger) : JSON.parse(rows[0]!.ledger))
+    if (state.parts.me && state.parts.members) state.ledger = state.parts as Ledger
+    for (const shown of part === 'public' ? ['payments', 'messages'] as const : [part]) state.positions[shown] = position
+    state.missing.delete(part)
+    if (hasBalance) {
+      state.link = !stale ? 'fresh' : troubled ? 'offline' : 'connecting'
+      refuseLink()
+      if (!stale) learnDevices(state.parts as Ledger).catch(() => devicesAsked = '')
+    }
+    if (part === 'payments' && !stale) leavePublic()
     update()
   }, {
-    keep: payments ?? messages ? undefined : 'ledger',
+    keep,
     onTrouble(trouble) {
       troubled = !!trouble
-      if (trouble) lose('The circle can’t be reached. The wallet keeps trying.')
+      if (!trouble || !hasBalance) return
+      if (!state.parts.me && !watching.has('public')) watch('public') // an earlier release may have kept that
+      lose('The circle can’t be reached. The wallet keeps trying.')
     },
-    onError(error) {
-      if (error.code === 'not_found' || wasWiped()) return startOver()
-      state.removed = error.code === 'removed'
-      lose(wordsFor(error))
-      if (error.code === 'sql') finishCircle(device).catch(console.warn)
-      if (!state.removed) setTimeout(watchLedger, 5000)
-      else if (!state.ledger) $('#waiting').after(Object.assign($('#leave'), { hidden: false }))
-    },
-  })
+    onError: error => fail(part, error),
+  }))
+}
+
+function fail(part: Part, error: StrandlineError) {
+  if (error.code === 'not_found' || wasWiped()) return startOver()
+  if (error.code === 'removed') {
+    state.removed = true
+    if (!state.ledger) $('#waiting').after(Object.assign($('#leave'), { hidden: false }))
+    return lose(wordsFor(error))
+  }
+  if (part === 'public' && error.code === 'forbidden') { // the migration has confined this member, and the other parts will find that
+    unwatch(part)
+    state.link = 'connecting'
+    return update()
+  }
+  const retry = setTimeout(watch, 5000, part)
+  watching.set(part, () => clearTimeout(retry))
+  if (error.code !== 'sql' || part === 'public') return ['payments', 'members', 'public'].includes(part) ? lose(wordsFor(error)) : console.warn(error)
+  if (state.missing.size === 0) finishCircle(device).then(did => did && watchLedger(), console.warn)
+  state.missing.add(part)
+  if (part === 'payments' && !watching.has('public')) watch('public')
+  update()
+}
+
+let leftPublic = false
+
+/** What was kept of the public ledger has other members' payments, and would go on being refreshed. */
+function leavePublic() {
+  if (leftPublic && !watching.has('public')) return
+  leftPublic = true
+  unwatch('public')
+  device.forget('ledger').catch(console.warn)
+}
+
+function watchLedger() {
+  for (const part of ['payments', 'members', 'messages', 'dms'] as const) watch(part)
+}
+
+function turn(list: List) {
+  watch(list)
+  if (watching.has('public')) watch('public')
+}
+
+/** An admin watches only the accounts on the screen, since in a market one or another changes all the time. */
+function followAccounts(ledger: Ledger) {
+  const wanted = allows(ledger, 'admin') && !state.removed ? membersFound(ledger).map(({ id }) => id) : []
+  if (wanted.join() === accountsAsked.join()) return
+  accountsAsked = wanted
+  if (wanted.length > 0) watch('accounts')
+  else unwatch('accounts')
 }
 
 /** The browser no longer has the device that the page shows. */
 function startOver() {
   if (!joined) return
   joined = false
-  stopWatching?.()
+  for (const part of watching.keys()) unwatch(part)
+  accountsAsked = []
   stopWatchingOutbox?.()
   if (!state.removed) showWiped(unconfirmedPayments(state))
   state = blank()
@@ -120,15 +189,15 @@ async function write(list: List, key: string, statement: Statement) {
     await queue(key, statement, true)
   }
   state.persistent = await navigator.storage.persisted()
-  if (state.turned[list].splice(0).length) watchLedger()
+  if (state.turned[list].splice(0).length) turn(list)
   update()
 }
 
 const actions: Actions = {
   dismiss: id => device.dismiss(id),
-  async manage(member) {
+  async manage(member, account) {
     const credit = $<HTMLInputElement>('#credit input')
-    credit.value = String(member.credit)
+    credit.value = String(account.credit)
     let limit = 0
     setText('#credit [role=alert]', '')
     $('#credit form').onsubmit = event => {
@@ -146,17 +215,22 @@ const actions: Actions = {
   removeDevice: id => removeDevice(device, id),
   older(list, seq) {
     if (state.turned[list].at(-1) !== seq) state.turned[list].push(seq) // a second tap may beat the new page
-    watchLedger()
+    turn(list)
   },
   newer(list) {
     state.turned[list].pop()
-    if (state.link === 'offline') state.turned = blank().turned // only the newest are kept
-    watchLedger()
+    if (state.link === 'offline') state.turned[list] = [] // only the newest are kept
+    turn(list)
   },
 }
 
 async function invite() {
   await showLink('Invitation', 'This link admits one person within a day. Send it privately.', (await device.invite()).link)
+}
+
+async function updateCircle() {
+  const text = 'Members will see only their own payments, and their computers will delete their copies of the ledger, so back it up. This can’t be undone here.'
+  if (await agreed('Update the circle?', text, 'Update it')) await migrate(device).then(watchLedger)
 }
 
 async function makeSpare() {
@@ -210,6 +284,9 @@ async function start() {
 
 onSubmit('#pay', (field, id) => write('payments', id, pay(id, field('member'), parseAmount(field('amount'), 1), field('text'))))
 onSubmit('#say', (field, id) => write('messages', id, say(id, field('text'))))
+onSubmit('#tell', (field, id) => write('dms', id, tell(id, field('member'), field('text'))))
+onSubmit('#update', updateCircle)
+$('#find').oninput = update
 onSubmit('#spare', makeSpare)
 onSubmit('#rename', field => device.nameDevice(field('name')).then(() => toast('Your other devices will show this one by that name.')))
 $('#retry').onclick = () => location.reload()

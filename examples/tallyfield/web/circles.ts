@@ -1,6 +1,6 @@
 // A member's circles. Each has a device of its own, and the page's address says which one it shows.
 
-import { devices, draftRecoveryKeyForAll, joinAll, open, recoveryKeyForAll, type Device, type StrandOutcome } from 'strandline'
+import { devices, draftRecoveryKeyForAll, joinAll, open, recoveryKeyForAll, type Device, type Migration, type StrandOutcome } from 'strandline'
 import { $, h, isolated, setText } from './dom.js'
 import { agreed, onSubmit, showLink, toast, wordsFor } from './forms.js'
 
@@ -9,7 +9,7 @@ export const circle = new URLSearchParams(location.search).get('circle') ?? 'def
 export const goTo = (name: string, hash = '') => location.assign(`${location.pathname}?circle=${encodeURIComponent(name)}${hash}`)
 
 /** site.go writes it. */
-const settings = fetch('circles.json').then(response => response.json() as Promise<{ pool: string, schema: string, can: string }>)
+const settings = fetch('circles.json').then(response => response.json() as Promise<{ pool: string, migrations: Migration[], can: string }>)
 settings.then(({ pool }) => document.querySelectorAll<HTMLElement>('.pooled').forEach(part => part.hidden = !pool), console.warn)
 
 const others = new Map<string, Device>()
@@ -39,18 +39,16 @@ export function nameThisBrowser(device: Device) {
   return device.nameDevice(`Wallet on ${system}`).catch(console.warn)
 }
 
-const migrations = async () => [{ name: '001_ledger.sql', sql: (await settings).schema }]
+export const migrate = async (device: Device) => device.migrate((await settings).migrations)
 
 /** Gives a circle its tables, if the tab that was starting it closed first. */
-export async function finishCircle(device: Device) {
-  if (circle.startsWith('own ')) await device.migrate(await migrations())
-}
+export const finishCircle = async (device: Device) => circle.startsWith('own ') && migrate(device)
 
 /** A name stays with its device, so that a second try finishes the same circle. */
 async function create(name: string, as: string) {
-  const { pool, can } = await settings, device = open({ name: `own ${name}` })
+  const { pool, can, migrations } = await settings, device = open({ name: `own ${name}` })
   try {
-    await device.create(name, { pool, as, defaultCan: can, migrations: await migrations() })
+    await device.create(name, { pool, as, defaultCan: can, migrations })
     await nameThisBrowser(device)
   } finally {
     device.close()

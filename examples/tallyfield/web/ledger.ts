@@ -2,52 +2,78 @@
 
 import { sql, type Statement, type Write } from 'strandline'
 
-export interface Member { id: string, name: string, can: string, removed: number, balance: number, credit: number }
+export interface Member { id: string, name: string, removed: number }
+export interface Account { id: string, balance: number, credit: number }
 export interface Payment { seq: number, id: string, payer: string, payee: string, amount: number, memo: string, at: number }
 export interface Message { seq: number, id: string, author: string, body: string, at: number }
+export interface DM extends Message { recipient: string }
 
 export interface Ledger {
   me: string
-  members: Member[]
+  can: string
+  balance: number
+  credit: number
   payments: Payment[]
-  messages: Message[]
   /** This member's other devices, and the unused links that would add one. */
   devices: { id: string, storage: number, at: number }[]
   spares: { id: string, expires: number }[]
+  members: Member[]
+  messages?: Message[]
+  dms?: DM[]
+  /** Those of the members on the screen, for an admin. */
+  accounts?: Account[]
 }
 
-export type List = 'payments' | 'messages'
+export type List = 'payments' | 'messages' | 'dms'
 export const pageSize = 20
 
+const rows = (from: string, ...columns: string[]) =>
+  `json((SELECT json_group_array(json_object(${columns.map(name => `'${name}', ${name}`).join(', ')})) FROM (${from})))`
+
+/** A page starts before a seq, so it is as small anywhere in the history. It has one more row if there are older ones. */
+const page = (from: string, ...columns: string[]) =>
+  rows(`SELECT * FROM ${from} WHERE seq < :before ORDER BY seq DESC LIMIT ${pageSize + 1}`, 'seq', 'id', 'at', ...columns)
+
+const part = (fields: string, args = {}): Statement => ({ sql: `SELECT json_object(${fields}) AS ledger`, args })
+
 /**
- * Gives the Ledger as one JSON value. One query sees one snapshot, so balances and payments always agree. Each list has
- * a page from before a seq, so it costs the same anywhere in the history, and one more row if there are older ones.
+ * Each gives a part of the Ledger as one JSON value. They are apart so that a commit runs few of them again: a payment only
+ * its two members' `payments`. A voter runs those that don't ask who is reading once for all the members.
  */
-export const ledgerQuery = (paymentsBefore = Infinity, messagesBefore = Infinity) => sql`SELECT json_object(
-  'me', strand_member(),
-  'members', json((
-    SELECT json_group_array(json_object(
-      'id', m.id, 'name', m.name, 'can', m.can, 'removed', m.removed_at IS NOT NULL,
-      'balance', coalesce(a.balance, 0), 'credit', coalesce(a.credit, 0)))
-    FROM strand_members m LEFT JOIN accounts a ON a.member = m.id
-    WHERE m.id NOT IN (SELECT member FROM strand_devices WHERE host))),
-  'payments', json((
-    SELECT json_group_array(json_object('seq', seq, 'id', id, 'payer', payer, 'payee', payee, 'amount', amount, 'memo', memo, 'at', at))
-    FROM (SELECT * FROM payments WHERE seq < ${paymentsBefore} ORDER BY seq DESC LIMIT ${pageSize + 1}))),
-  'messages', json((
-    SELECT json_group_array(json_object('seq', seq, 'id', id, 'author', author, 'body', body, 'at', at))
-    FROM (SELECT * FROM messages WHERE seq < ${messagesBefore} ORDER BY seq DESC LIMIT ${pageSize + 1}))),
-  'devices', json((
-    SELECT json_group_array(json_object('id', id, 'storage', storage, 'at', joined_at))
-    FROM (SELECT * FROM strand_devices WHERE member = strand_member() AND id <> strand_device() AND removed_at IS NULL ORDER BY joined_at, id))),
-  'spares', json((
-    SELECT json_group_array(json_object('id', id, 'expires', expires_at))
-    FROM strand_invitations WHERE kind = 'device' AND member = strand_member() AND issuer = member AND state = 'open' AND can NOT LIKE '%storage%'))) AS ledger`
+export const queries = {
+  /** One query sees one snapshot, so the balance and the payments always agree. */
+  payments: (before: number) => part(`
+    'me', strand_member(), 'can', (SELECT can FROM me),
+    'balance', coalesce((SELECT balance FROM account), 0), 'credit', coalesce((SELECT credit FROM account), 0),
+    'payments', ${page('my_payments', 'payer', 'payee', 'amount', 'memo')},
+    'devices', ${rows('SELECT id, storage, joined_at AS at FROM my_devices WHERE id <> strand_device() ORDER BY at, id', 'id', 'storage', 'at')},
+    'spares', ${rows('SELECT id, expires_at AS expires FROM my_spares', 'id', 'expires')}`, { before }),
+  members: () => part(`'members', ${rows('SELECT * FROM people', 'id', 'name', 'removed')}`),
+  messages: (before: number) => part(`'messages', ${page('messages', 'author', 'body')}`, { before }),
+  dms: (before: number) => part(`'dms', ${page('my_dms', 'author', 'recipient', 'body')}`, { before }),
+  accounts: (members: string[]) => part(`'accounts', ${rows(`
+    SELECT value AS id, coalesce(balance, 0) AS balance, coalesce(credit, 0) AS credit
+    FROM json_each(:members) LEFT JOIN accounts ON member = value`, 'id', 'balance', 'credit')}`, { members: JSON.stringify(members) }),
+}
+
+/** `public` stands in for the others until the circle has had its migrations. */
+export type Part = keyof typeof queries | 'public'
+
+export const allows = ({ can }: Ledger, capability: string) =>
+  can.split(',').some(held => held === capability || held === 'admin' || held === 'write' && capability.includes(':'))
 
 // These name their columns, since they may wait in the outbox until after a view has gained another.
 export const pay = (id: string, payee: string, amount: number, memo: string): Statement =>
   ({ sql: 'INSERT INTO pay(id, payee, amount, memo) VALUES (:id, :payee, :amount, :memo)', args: { id, payee, amount, memo } })
 export const say = (id: string, body: string): Statement => ({ sql: 'INSERT INTO say(id, body) VALUES (:id, :body)', args: { id, body } })
+export const tell = (id: string, recipient: string, body: string): Statement =>
+  ({ sql: 'INSERT INTO tell(id, recipient, body) VALUES (:id, :recipient, :body)', args: { id, recipient, body } })
+
+const views = { pay: 'payments', say: 'messages', tell: 'dms' } as const
+const isTo = (view: string, write: Write) => write.statements[0]?.sql.startsWith(`INSERT INTO ${view}(`)
+
+/** Gives the list that will show a write. */
+export const listOf = (write: Write): List => Object.entries(views).find(([view]) => isTo(view, write))?.[1] ?? 'payments'
 
 /** Is refused unless the member is an admin. */
 export const setCredit = (member: string, credit: number) =>
@@ -56,9 +82,9 @@ export const setCredit = (member: string, credit: number) =>
 export interface Unsettled<Row> { write: Write, row: Row }
 
 /** Returns the outbox's writes to a view, newest first, but for those that the ledger already shows. */
-export function unsettled<Row extends { id: string }>(outbox: Write[], view: 'pay' | 'say', shown: Row[]): Unsettled<Row>[] {
+export function unsettled<Row extends { id: string }>(outbox: Write[], view: keyof typeof views, shown: Row[] = []): Unsettled<Row>[] {
   return outbox
-    .filter(write => write.statements[0]?.sql.startsWith(`INSERT INTO ${view}(`))
+    .filter(write => isTo(view, write))
     .map(write => ({ write, row: write.statements[0]?.args as unknown as Row }))
     .filter(({ write, row }) => write.reason ?? !shown.some(({ id }) => id === row.id))
     .reverse()

@@ -38,7 +38,7 @@ async function answer(request: Request) {
 
 /** A wake-up has no content, and any member could send one, so this must not say that a payment has been made. */
 const notify = () => self.registration.showNotification('Tallyfield', {
-  body: 'Open the wallet to check for a new payment.', icon: 'tally.png', tag: 'payment', renotify: true,
+  body: 'Open the wallet to check for a new payment or message.', icon: 'tally.png', tag: 'payment', renotify: true,
 } as NotificationOptions)
 
 async function openWallet(notification: Notification) {

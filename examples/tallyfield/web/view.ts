@@ -4,11 +4,17 @@ import type { Failure, MemberDevice, Write } from 'strandline'
 import { labelOf } from './devices.js'
 import { $, h, isolated, setRows, setText } from './dom.js'
 import { complain } from './forms.js'
-import { pageSize, unsettled, type Ledger, type List, type Member, type Message, type Payment, type Unsettled } from './ledger.js'
+import {
+  allows, pageSize, unsettled, type Account, type DM, type Ledger, type List, type Member, type Message, type Part, type Payment, type Unsettled,
+} from './ledger.js'
 
 export interface State {
+  parts: Partial<Ledger>
+  /** The same, once enough of them have come. */
   ledger?: Ledger
-  position: number
+  positions: Partial<Record<Part, number>>
+  /** The parts that need a migration. */
+  missing: Set<Part>
   outbox: Write[]
   link: 'connecting' | 'fresh' | 'offline'
   removed: boolean
@@ -22,7 +28,7 @@ export interface State {
 
 export interface Actions {
   dismiss(write: string): Promise<void>
-  manage(member: Member): Promise<void>
+  manage(member: Member, account: Account): Promise<void>
   removeDevice(id: string): Promise<void>
   older(list: List, seq: number): void
   newer(list: List): void
@@ -41,7 +47,7 @@ function when(seconds: number) {
 }
 
 // The schema's reasons, in words.
-const reasons = { over_limit: 'over your credit limit', bad_payee: 'they are not a member', duplicate: 'already paid' }
+const reasons = { over_limit: 'over your credit limit', bad_payee: 'they are not a member', bad_recipient: 'they are not a member', duplicate: 'already paid' }
 const explain = ({ message }: Failure) => Object.entries(reasons).find(([code]) => message.includes(code))?.[1] ?? message
 
 /** A write whose commit may stand must not pass for one that was declined, or the member would make it again. */
@@ -68,11 +74,27 @@ function tellApart({ members, me }: Ledger) {
   return members.map(m => ({ ...m, name: isolated(m.name) + (isPlain(m.name) ? '' : ` #${m.id.slice(0, 4)}`) }))
 }
 
+const named = new WeakMap<Member[], Member[]>()
+
+/** Gives the members as they are shown, in order. There may be thousands, so it does that once for each list. */
+function membersOf(ledger: Ledger) {
+  const { compare } = new Intl.Collator()
+  if (!named.has(ledger.members)) named.set(ledger.members, tellApart(ledger).sort((a, b) => a.removed - b.removed || compare(a.name, b.name)))
+  return named.get(ledger.members)!
+}
+
+/** Gives the first of those whose names have what was typed. */
+export function membersFound(ledger: Ledger) {
+  const typed = $<HTMLInputElement>('#find').value.trim().toLowerCase()
+  return membersOf(ledger).filter(({ name }) => name.toLowerCase().includes(typed)).slice(0, pageSize)
+}
+
 /** Says what a write does, for when it is shown outside its list. */
 export function describe(write: Write, ledger: Ledger) {
-  const payment = unsettled<Payment>([write], 'pay', [])[0]?.row, message = unsettled<Message>([write], 'say', [])[0]?.row
+  const payment = unsettled<Payment>([write], 'pay')[0]?.row
+  const message = (unsettled<Message>([write], 'say')[0] ?? unsettled<DM>([write], 'tell')[0])?.row
   if (!payment) return message && `The message “${isolated(message.body)}”`
-  const payee = tellApart(ledger).find(({ id }) => id === payment.payee)?.name ?? 'someone'
+  const payee = membersOf(ledger).find(({ id }) => id === payment.payee)?.name ?? 'someone'
   return `${number(payment.amount)} to ${payee}${payment.memo && `, for ${isolated(payment.memo)}`}`
 }
 
@@ -90,21 +112,25 @@ function progressOf(write: Write, { link, persistent }: State) {
 }
 
 export function draw(state: State, ledger: Ledger, actions: Actions) {
-  const members = tellApart(ledger).sort((a, b) => a.name.localeCompare(b.name))
+  const members = membersOf(ledger)
   const byID = new Map(members.map(m => [m.id, m]))
-  const member = (id: string) => byID.get(id) ?? { id, name: 'Someone', can: '', removed: 1, balance: 0, credit: 0 }
+  const member = (id: string) => byID.get(id) ?? { id, name: 'Someone', removed: 1 }
   const me = member(ledger.me)
-  const can = (capability: string) => !state.removed && me.can.split(',').some(held => held === capability || held === 'admin')
+  const can = (capability: string) => !state.removed && allows(ledger, capability)
   const payments = unsettled(state.outbox, 'pay', ledger.payments), messages = unsettled(state.outbox, 'say', ledger.messages)
 
   $('#pay').hidden = $('#say').hidden = state.removed
+  $('#tell').hidden = !can('insert:tell')
+  $('#direct').hidden = !ledger.dms
+  $('#privacy').hidden = state.missing.has('payments')
+  $('#update').hidden = !can('admin') || state.missing.size === 0
   $('#leave').hidden = !state.removed
   $('#invite').hidden = !can('invite')
   $('#devices').hidden = !can('devices')
-  drawAccount(state, me, payments)
+  drawAccount(state, ledger, me, payments)
   drawDecline(payments, member, actions)
-  drawPayees(members.filter(m => !m.removed && m !== me))
-  drawMembers(members, me, can('admin'), actions)
+  for (const form of ['#pay', '#tell']) drawChoices(form, members.filter(m => !m.removed && m !== me))
+  drawMembers(ledger, me, can('admin'), actions)
   drawDevices(ledger, state.devices, me, actions)
 
   function waitingRow(write: Write, who: Member, title: string, to = '', amount?: Node) {
@@ -115,32 +141,40 @@ export function draw(state: State, ledger: Ledger, actions: Actions) {
     waiting: payments.map(({ write, row: p }) => waitingRow(write, member(p.payee), p.memo || 'Payment', `To ${member(p.payee).name} · `, amountOf(signed(-p.amount)))),
     rowOf: p => paymentRow(p, member(p.payer), member(p.payee), me),
   })
-  drawHistory('messages', ledger.messages, state, actions, {
+  drawHistory('messages', ledger.messages ?? [], state, actions, {
     waiting: messages.map(({ write, row: m }) => waitingRow(write, me, m.body)),
     rowOf: m => row(`message-${m.seq}`, member(m.author), m.body, [`${member(m.author).name} · ${when(m.at)}`]),
   })
+  drawHistory('dms', ledger.dms ?? [], state, actions, {
+    waiting: unsettled(state.outbox, 'tell', ledger.dms).map(({ write, row: m }) => waitingRow(write, me, m.body, `To ${member(m.recipient).name} · `)),
+    rowOf: m => row(`dm-${m.seq}`, member(m.author), m.body, [`${m.author === me.id ? `To ${member(m.recipient).name}` : `From ${member(m.author).name}`} · ${when(m.at)}`]),
+  })
 }
 
-function drawAccount({ link, position, removed }: State, me: Member, payments: Unsettled<Payment>[]) {
+function drawAccount({ link, positions, removed }: State, { balance, credit }: Ledger, me: Member, payments: Unsettled<Payment>[]) {
   const waiting = payments.reduce((sum, { write, row }) => write.reason ? sum : sum + row.amount, 0)
-  const left = `${number(Math.max(0, me.balance + me.credit - waiting))} to spend`
+  const left = `${number(Math.max(0, balance + credit - waiting))} to spend`
   setText('#owner', `${me.name}’s balance`)
-  setText('#balance', signed(me.balance))
-  $('#balance').style.setProperty('--length', String(signed(me.balance).length))
+  setText('#balance', signed(balance))
+  $('#balance').style.setProperty('--length', String(signed(balance).length))
   const unsent = payments.every(({ write }) => write.reason ?? write.unsent)
-  const spendable = waiting ? `${left}, after ${number(waiting)} ${unsent ? 'waiting to be sent' : 'that this balance doesn’t show yet'}` : `${left} · credit limit ${number(me.credit)}`
+  const spendable = waiting ? `${left}, after ${number(waiting)} ${unsent ? 'waiting to be sent' : 'that this balance doesn’t show yet'}` : `${left} · credit limit ${number(credit)}`
   setText('#spendable', removed ? 'This wallet has been removed from the circle' : spendable)
-  setText('#freshness', removed ? 'No longer kept up to date' : { fresh: `Up to date at position ${number(position)}`, connecting: 'May be out of date. Connecting…', offline: 'Offline, and may be out of date' }[link])
+  setText('#freshness', removed ? 'No longer kept up to date' : { fresh: `Up to date at position ${number(positions.payments ?? 0)}`, connecting: 'May be out of date. Connecting…', offline: 'Offline, and may be out of date' }[link])
   $('#account').classList.toggle('stale', link !== 'fresh')
 }
 
-/** Balances sum to zero only with those that removed members have left. */
-function drawMembers(members: Member[], me: Member, admin: boolean, actions: Actions) {
-  $('#no-credit').hidden = !admin || members.every(m => m.removed || m.credit > 0)
-  setRows($('#members'), members.filter(m => !m.removed || m.balance !== 0).map(m => {
-    const limit = `Limit ${m.credit < 1e6 ? number(m.credit) : m.credit.toLocaleString([], { notation: 'compact' })}`
-    const detail = m.removed ? 'Removed' : admin ? button('outline', m.credit ? limit : 'Give credit', () => actions.manage(m)) : limit
-    return row(`member-${m.id}`, m, m === me ? `${m.name} (you)` : m.name, [detail], amountOf(signed(m.balance), m.balance > 0 ? 'gain' : ''))
+/** Only an admin sees balances. They sum to zero only with those that removed members have left. */
+function drawMembers(ledger: Ledger, me: Member, admin: boolean, actions: Actions) {
+  const found = membersFound(ledger).map(m => ({ m, account: admin ? ledger.accounts?.find(({ id }) => id === m.id) : undefined }))
+  $('#find').hidden = ledger.members.length <= pageSize
+  $('#no-credit').hidden = !found.some(({ m, account }) => !m.removed && account?.credit === 0)
+  setRows($('#members'), found.filter(({ m, account }) => !m.removed || account?.balance).map(({ m, account }) => {
+    const title = m === me ? `${m.name} (you)` : m.name
+    if (!account) return row(`member-${m.id}`, m, title, [])
+    const { balance, credit } = account, limit = `Limit ${credit < 1e6 ? number(credit) : credit.toLocaleString([], { notation: 'compact' })}`
+    const detail = m.removed ? 'Removed' : button('outline', credit ? limit : 'Give credit', () => actions.manage(m, account))
+    return row(`member-${m.id}`, m, title, [detail], amountOf(signed(balance), balance > 0 ? 'gain' : ''))
   }))
 }
 
@@ -189,8 +223,8 @@ function paymentRow({ seq, amount, memo, at }: Payment, payer: Member, payee: Me
  * Redrawing the list would close it under the member's finger, so it changes only when the members do.
  * The page never picks a payee: if the chosen one has left, nobody is chosen.
  */
-function drawPayees(payees: Member[]) {
-  const select = $<HTMLSelectElement>('#pay select')
+function drawChoices(form: string, payees: Member[]) {
+  const select = $<HTMLSelectElement>(`${form} select`)
   if ([...select.options].slice(1).map(o => o.value).join() === payees.map(m => m.id).join()) return
   const chosen = select.value
   select.replaceChildren(select.options[0]!, ...payees.map(m => new Option(m.name, m.id, false, m.id === chosen)))
