@@ -29,6 +29,7 @@ for release in $WEB_RELEASES; do
 	ln -s .. "$outside/$release/web/node_modules/strandline"
 	(cd "$outside/$release/web" && GOFLAGS=-trimpath npm run build)
 done
+(cd "$outside/a54737ec" && go run -trimpath ./examples/tallyfield -out site) # for migrating.test.ts
 
 export CHECKOUT=$PWD/.. PATH=$outside/bin:$PATH
 cp -a test/. package.json package-lock.json node_modules "$outside"

@@ -1,19 +1,18 @@
 // A wallet and a circle of the last release become today's.
 
 import assert from 'node:assert/strict'
-import { readFileSync } from 'node:fs'
-import { resolve } from 'node:path'
+import { cpSync, readFileSync } from 'node:fs'
 import { test } from 'node:test'
 import { preview } from 'vite'
 import { newFolder, run, startNetwork } from './rig.js'
 import { Wallet } from './village.js'
 
-const released = resolve(process.env.WEB_RELEASES!.split(' ').at(-1)!)
-const { cli, rows } = await startNetwork(`\n${readFileSync(`${released}/examples/tallyfield/schema.sql`, 'utf8')}`)
+// check.sh makes this folder.
+const { cli, rows } = await startNetwork(`\n${readFileSync('a54737ec/examples/tallyfield/schema.sql', 'utf8')}`)
 
 void test('a stored wallet opens offline and pays, before and after its admin makes the circle private', async t => {
   const outDir = newFolder()
-  await run('go', ['run', './examples/tallyfield', '--out', outDir], { cwd: released })
+  cpSync('a54737ec/site', outDir, { recursive: true })
   const site = await preview({ logLevel: 'warn', build: { outDir }, preview: { host: '127.0.0.1', port: 0 } })
   t.after(() => site.close())
   const url = site.resolvedUrls!.local[0]
@@ -51,7 +50,7 @@ void test('a stored wallet opens offline and pays, before and after its admin ma
   phone.link.ports = undefined
   await ben.shows('#account', /−3\s[^]*Up to date/)
   await ben.shows('#payments', /Not his/)
-  await ben.shows('#privacy, #direct, #update', '')
+  await ben.shows(':is(#privacy, #direct, #update)', '')
 
   await ada.tap('Update the circle')
   await ada.tap('Update it')
