@@ -20,6 +20,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/mesh"
 	"github.com/strandline/strandline/internal/network/mesh/meshmetrics"
@@ -134,8 +135,8 @@ func Open(c Config) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) tempSpace() engine.TempSpace {
-	return engine.TempSpace{Dir: n.imports, Room: n.node().Disk().SpareForTemp}
+func (n *Node) tempSpace() dbfile.TempSpace {
+	return dbfile.TempSpace{Dir: n.imports, Room: n.node().Disk().SpareForTemp}
 }
 
 func (c Config) tempDir() string { return filepath.Join(c.Dir, "imports.tmp") }

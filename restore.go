@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/sql/restore"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -94,7 +95,7 @@ func (s *Strand) restore(ctx context.Context, path string, begin func() error) (
 		return 0, failure.New(ErrForbidden, "only an admin can restore a strand")
 	}
 	ctx = s.chargingFiles(ctx)
-	file, err := engine.OpenRestoreFile(ctx, path, s.owner.tempSpace())
+	file, err := restore.Open(ctx, path, s.owner.tempSpace())
 	if err != nil {
 		return 0, err
 	}
@@ -136,7 +137,7 @@ func (s *Strand) remindOfRestore(ctx context.Context) {
 	}
 }
 
-func (s *Strand) planRestore(ctx context.Context, file *engine.RestoreFile) ([]byte, error) {
+func (s *Strand) planRestore(ctx context.Context, file *restore.File) ([]byte, error) {
 	reading, err := s.strand().Read(ctx, strand.Fresh)
 	if err != nil {
 		return nil, err

@@ -12,10 +12,12 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/replication/changelog"
 	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/sql/undo"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -28,12 +30,12 @@ func (s *Strand) PositionAt(ctx context.Context, t time.Time) (Position, error) 
 
 // ExportAt is [Strand.Export] as it would have been at a position of the strand's history.
 func (s *Strand) ExportAt(ctx context.Context, path string, position Position) error {
-	return awaitExport(ctx, path, func() error { return s.exportAt(ctx, path, position, engine.TempSpace{}) })
+	return awaitExport(ctx, path, func() error { return s.exportAt(ctx, path, position, dbfile.TempSpace{}) })
 }
 
-func (s *Strand) exportAt(ctx context.Context, path string, position Position, within engine.TempSpace) error {
+func (s *Strand) exportAt(ctx context.Context, path string, position Position, within dbfile.TempSpace) error {
 	return s.strand().AtPosition(ctx, position, func(past engine.Base, mark engine.Mark) error {
-		if err := within.CheckExport(past.Pages); err != nil {
+		if err := within.Check(engine.ExportBytes(past.Pages)); err != nil {
 			return err
 		}
 		return engine.ExportAt(s.chargingFiles(ctx), past.Pages, mark, path)
@@ -68,11 +70,11 @@ func (s *Strand) Undo(ctx context.Context, position Position) (Position, error) 
 	if err != nil {
 		return 0, err
 	}
-	listed, err := s.readRemotely(ctx, []Statement{SQL(engine.ListReferences)})
+	listed, err := s.readRemotely(ctx, []Statement{SQL(undo.ListReferences)})
 	if err != nil {
 		return 0, err
 	}
-	m.references = engine.MovedReferences(listed.Results[0].Rows, m.rows, m.own)
+	m.references = undo.MovedReferences(listed.Results[0].Rows, m.rows, m.own)
 	for range undoAttempts {
 		guards, err := s.guardReferences(ctx, m.references)
 		if err != nil {
@@ -103,27 +105,27 @@ type mistake struct {
 	// own is its footprint, and claim holds the values that no later commit may have written. None has, up to checked.
 	own, claim programs.Footprint
 	checked    logCursor
-	references []*engine.Reference
+	references []*undo.Reference
 }
 
 func (s *Strand) submitUndo(ctx context.Context, m *mistake, guards []programs.Statement) (Position, error) {
-	undo := programs.Undo{Position: m.position, Checked: m.checked.position, Untouched: m.claim.Append(nil)}
-	submit := func(way engine.UndoWay) (Position, error) {
-		program, err := engine.UndoProgram(undo, m.rows, way, guards...) // which checks the values again, in its place
+	undone := programs.Undo{Position: m.position, Checked: m.checked.position, Untouched: m.claim.Append(nil)}
+	submit := func(way undo.Way) (Position, error) {
+		program, err := undo.Program(undone, m.rows, way, guards...) // which checks the values again, in its place
 		if err != nil {
 			return 0, err
 		}
 		return positionOf(s.strand().Submit(ctx, strand.Request{Program: program}))
 	}
-	at, first := submit(engine.RowByRow)
+	at, first := submit(undo.RowByRow)
 	err := first
-	if engine.MetKeyAction(err) { // which may have reached only the commit's own rows
-		at, err = submit(engine.WithKeysOff)
+	if undo.MetKeyAction(err) { // which may have reached only the commit's own rows
+		at, err = submit(undo.WithKeysOff)
 	}
-	if engine.MetTakenValue(err) { // which another of the commit's rows may have been about to give up
-		at, err = submit(engine.SettingAside)
+	if undo.MetTakenValue(err) { // which another of the commit's rows may have been about to give up
+		at, err = submit(undo.SettingAside)
 	}
-	if engine.MetKeyAction(first) && errors.Is(err, ErrRejected) && !engine.IsOvertaken(err) {
+	if undo.MetKeyAction(first) && errors.Is(err, ErrRejected) && !engine.IsOvertaken(err) {
 		return at, first
 	}
 	return at, err
@@ -134,7 +136,7 @@ func (s *Strand) notStanding(ctx context.Context, rows []engine.RowChange) (chan
 	if len(rows) == 0 {
 		return nil, nil
 	}
-	standing, err := s.readRemotely(ctx, convert(rows, func(r engine.RowChange) Statement { q := r.Stands(); return SQL(q.SQL, q.Args...) }))
+	standing, err := s.readRemotely(ctx, convert(rows, func(r engine.RowChange) Statement { q := undo.Stands(r); return SQL(q.SQL, q.Args...) }))
 	if err != nil {
 		return nil, err
 	}
@@ -182,10 +184,10 @@ func (s *Strand) checkLaterCommits(ctx context.Context, m *mistake) error {
 
 func (m *mistake) checkReferences(later Position, d engine.Difference) error {
 	referring := slices.DeleteFunc(d.Rows, func(r engine.RowChange) bool {
-		return !slices.ContainsFunc(m.references, func(ref *engine.Reference) bool { return ref.IsMadeBy(r) })
+		return !slices.ContainsFunc(m.references, func(ref *undo.Reference) bool { return ref.IsMadeBy(r) })
 	})
 	what := "made " + nameRows(referring)
-	if slices.ContainsFunc(m.references, (*engine.Reference).IsGenerated) {
+	if slices.ContainsFunc(m.references, (*undo.Reference).IsGenerated) {
 		what = "may have " + what
 	}
 	if d.Truncated {
@@ -197,8 +199,8 @@ func (m *mistake) checkReferences(later Position, d engine.Difference) error {
 }
 
 // guardReferences precedes a check of the log, and returns statements by which the leader notices references that are made after it.
-func (s *Strand) guardReferences(ctx context.Context, references []*engine.Reference) (guards []programs.Statement, _ error) {
-	queries := slices.Concat(convert(references, (*engine.Reference).Counts)...)
+func (s *Strand) guardReferences(ctx context.Context, references []*undo.Reference) (guards []programs.Statement, _ error) {
+	queries := slices.Concat(convert(references, (*undo.Reference).Counts)...)
 	if len(queries) == 0 {
 		return nil, nil
 	}
@@ -207,13 +209,13 @@ func (s *Strand) guardReferences(ctx context.Context, references []*engine.Refer
 		return nil, err
 	}
 	for i, result := range counted.Results {
-		guards = append(guards, engine.StillGives(queries[i], result.Rows[0][0]))
+		guards = append(guards, undo.StillGives(queries[i], result.Rows[0][0]))
 	}
 	return guards, nil
 }
 
 func (m *mistake) conflictWith(later Position, met programs.Patch, undidIt bool) error {
-	rows := slices.DeleteFunc(slices.Clone(m.rows), func(r engine.RowChange) bool { return !met.Meets(r.Claim(m.own)) })
+	rows := slices.DeleteFunc(slices.Clone(m.rows), func(r engine.RowChange) bool { return !met.Meets(r.Written(m.own)) })
 	what := "has written to " + nameRows(rows)
 	switch {
 	case undidIt:
@@ -264,7 +266,7 @@ func (s *Strand) mistakeAt(ctx context.Context, position Position) (*mistake, er
 	case slices.ContainsFunc(d.Rows, func(r engine.RowChange) bool { return strings.HasPrefix(r.Table.Name, "strand_") }):
 		why = "it changed the strand's members: use grant, invite or revoke"
 	default:
-		return &mistake{position: position, rows: d.Rows, own: own, claim: engine.ClaimOf(d.Rows, own), checked: logCursor{position, record.GetTenure()}}, nil
+		return &mistake{position: position, rows: d.Rows, own: own, claim: engine.WrittenBy(d.Rows, own), checked: logCursor{position, record.GetTenure()}}, nil
 	}
 	return nil, failure.New(ErrInvalid, "the commit at position %d can't be undone, because %s", position, why)
 }

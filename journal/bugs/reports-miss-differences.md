@@ -10,4 +10,4 @@ A model found this by reading.
 
 **Cost.** Rows between two damaged pages of one table are not listed. They stay in the copy.
 
-**Test.** The tests in `internal/sql/engine/compare_test.go`.
+**Test.** The tests in `internal/sql/restore/compare_test.go`.

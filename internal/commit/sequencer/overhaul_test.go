@@ -16,6 +16,7 @@ import (
 	"github.com/ncruces/go-sqlite3/ext/fts5"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -23,6 +24,7 @@ import (
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/sql/restore"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
 
@@ -53,7 +55,7 @@ type site struct {
 
 func newSite(t *testing.T, change func(*Options)) *site {
 	l := newSoleLeader(t)
-	l.options.OverhaulFrom, l.options.Temp = 16, engine.TempSpace{Dir: t.TempDir()}
+	l.options.OverhaulFrom, l.options.Temp = 16, dbfile.TempSpace{Dir: t.TempDir()}
 	l.options.Short = func(error) {}
 	granting := &grantingRoom{most: MaxStrandPages}
 	if l.options.Room, l.options.Disks, l.options.Transients = granting, granting, granting; change != nil {
@@ -139,7 +141,7 @@ func (w *site) file() (raw []byte, progress engine.Progress) {
 	w.check(err)
 	defer head.Release()
 	var all bytes.Buffer
-	w.check(engine.WritePages(w.t.Context(), head, &all))
+	w.check(dbfile.WritePages(w.t.Context(), head, &all))
 	return all.Bytes(), engine.ProgressOf(head)
 }
 
@@ -404,7 +406,7 @@ func TestARestoreInPartsOutlastsAChangeOfLeaderAndACommit(t *testing.T) {
 	w.check(engine.Export(ctx, head, path))
 	head.Release()
 	w.await(w.submit(rebuild))
-	file, err := engine.OpenRestoreFile(ctx, path, engine.TempSpace{Dir: t.TempDir()})
+	file, err := restore.Open(ctx, path, dbfile.TempSpace{Dir: t.TempDir()})
 	w.check(err)
 	defer file.Close()
 	file.PartBytes = 8 << 10
@@ -461,7 +463,7 @@ func TestAnOverhaulKeepsASearchIndexInQuarantine(t *testing.T) {
 	w.check(errors.Join(fts5.Register(db), db.Exec(`CREATE TABLE copy AS SELECT * FROM chat;
 		CREATE VIRTUAL TABLE found USING fts5(body, content='', prefix=2); INSERT INTO found(found, rank) VALUES ('secure-delete', 1);
 		INSERT INTO found(rowid, body) VALUES (1, 'one'), (2, 'two'); INSERT INTO found(found, rowid, body) VALUES ('delete', 1, 'one')`), db.Close()))
-	file, err := engine.OpenRestoreFile(ctx, path, engine.TempSpace{Dir: t.TempDir()})
+	file, err := restore.Open(ctx, path, dbfile.TempSpace{Dir: t.TempDir()})
 	w.check(err)
 	defer file.Close()
 	file.PartBytes = 64 << 10

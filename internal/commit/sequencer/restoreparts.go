@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/caps"
@@ -26,7 +27,7 @@ type restoreParts struct {
 }
 
 // folder returns where they are, which is nowhere unless there are some or it is told to make one.
-func (p *restoreParts) folder(tmp engine.TempSpace, create bool) (_ engine.Parts, err error) {
+func (p *restoreParts) folder(tmp dbfile.TempSpace, create bool) (_ engine.Parts, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.dir == "" && create {

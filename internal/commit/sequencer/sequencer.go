@@ -21,6 +21,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/contention"
 	"github.com/strandline/strandline/internal/commit/waits"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
@@ -72,7 +73,7 @@ type Options struct {
 	// Memory is how many bytes the process may have, or 0 if that is not known.
 	Memory int64
 	// Temp takes the pages of an overhaul. OverhaulFrom, unless 0, is for tests: how many a program must change to become one.
-	Temp         engine.TempSpace
+	Temp         dbfile.TempSpace
 	OverhaulFrom int
 	// Oversized outlives the tenure.
 	Oversized *Oversized

@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/store"
-	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/strands/strand"
 )
 
@@ -43,7 +43,7 @@ func (d *device) findRot() {
 	reading, err := d.strand().Read(d.Context(), strand.Stale)
 	d.must(err)
 	defer reading.Release()
-	if err := engine.WritePages(d.Context(), reading.Base.Pages, io.Discard); !errors.Is(err, store.ErrDamaged) {
+	if err := dbfile.WritePages(d.Context(), reading.Base.Pages, io.Discard); !errors.Is(err, store.ErrDamaged) {
 		d.Fatal("reading every page gave", err)
 	}
 }

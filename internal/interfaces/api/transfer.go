@@ -18,6 +18,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
@@ -186,7 +187,7 @@ func (s *Server) sendPages(ctx context.Context, w http.ResponseWriter, public pa
 	w.Header().Set(jsonapi.MarkHeader, string(marked))
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Length", strconv.FormatInt(int64(public.Count())*pages.Size, 10))
-	if err := engine.WritePages(ctx, public, w); err != nil && ctx.Err() == nil {
+	if err := dbfile.WritePages(ctx, public, w); err != nil && ctx.Err() == nil {
 		s.logger.Warn("an export was cut short", "error", err) // which the client sees by its length
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/interfaces/api/client"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 	"github.com/strandline/strandline/internal/interfaces/cli/screen"
@@ -70,7 +71,7 @@ func (a *app) create(ctx context.Context, node *client.Client, name string, o st
 		defer file.Close()
 		stream = file
 	}
-	if path := engine.DatabaseBehind(stream); path != "" {
+	if path := dbfile.DatabaseBehind(stream); path != "" {
 		o.From = path
 		return node.Create(ctx, name, o)
 	}
@@ -79,7 +80,7 @@ func (a *app) create(ctx context.Context, node *client.Client, name string, o st
 		if _, err := buffered.Peek(1); errors.Is(err, io.EOF) {
 			return none, withHint(failure.New(failure.Invalid, "nothing came from %s", o.From), "Check the command that should have written to it.")
 		}
-		if err := engine.CheckStream(buffered); err != nil {
+		if err := dbfile.CheckStream(buffered); err != nil {
 			return none, err
 		}
 		return node.CreateFrom(ctx, name, o, buffered)

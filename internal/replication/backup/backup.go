@@ -18,6 +18,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -65,7 +66,7 @@ func Write(ctx context.Context, to io.Writer, strand ids.Strand, s replica.Snaps
 	if _, err := out.Write(append(prefix, encoded...)); err != nil {
 		return err
 	}
-	if err := engine.WritePages(ctx, src, out); err != nil {
+	if err := dbfile.WritePages(ctx, src, out); err != nil {
 		return err
 	}
 	if src.sum != s.Checksum {
@@ -89,7 +90,7 @@ func (s *summing) Read(n uint32, dst *pages.Page) error {
 
 // Save has write fill a file that only its owner can read. That takes the place of any backup at path, once it is whole and synced.
 func Save(ctx context.Context, path string, write func(io.Writer) error) error {
-	return engine.Replacement{Verb: "backup", Kind: "a backup", Magic: magic, Fill: write}.At(ctx, path)
+	return dbfile.Replacement{Verb: "backup", Kind: "a backup", Magic: magic, Fill: write}.At(ctx, path)
 }
 
 // Copy passes on a backup as it arrives, and fails unless it was whole.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 	pb "github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/sql/engine"
@@ -17,7 +18,7 @@ import (
 type Differences struct {
 	// Walk is [Past.Rewind] from the present.
 	Walk func(ctx context.Context, to uint64, each Visit) error
-	Temp engine.TempSpace
+	Temp dbfile.TempSpace
 
 	// reach is how many positions the last walk covered.
 	reach uint64

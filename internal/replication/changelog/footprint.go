@@ -18,7 +18,7 @@ func FootprintOf(s *pb.Step) programs.Footprint {
 	if err != nil || s.GetUnrecorded() {
 		return programs.EveryValue()
 	}
-	return engine.ClaimOf(rows, programs.DecodeVacated(s.GetVacated()))
+	return engine.WrittenBy(rows, programs.DecodeVacated(s.GetVacated()))
 }
 
 // ReachOf returns all that a commit may have overwritten. An old step's rows don't show a value that was written with an equal one.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 	pb "github.com/strandline/strandline/internal/replication/changelog/changelogpb"
-	"github.com/strandline/strandline/internal/sql/engine"
 )
 
 // maxHeldPages is how many changed pages a Past keeps in memory. The rest go to a file.
@@ -15,13 +15,13 @@ const maxHeldPages = 16 << 20 / pages.Size
 // Past is a snapshot that can be taken back to earlier positions. It is a [pages.Source]. Close it.
 type Past struct {
 	pages.Overlay
-	spilled  *engine.Spill
+	spilled  *dbfile.Spill
 	position uint64
 	sum      pages.Checksum
 }
 
 // NewPast starts at a snapshot, which must stay open.
-func NewPast(snapshot pages.Source, position uint64, sum pages.Checksum, tmp engine.TempSpace) *Past {
+func NewPast(snapshot pages.Source, position uint64, sum pages.Checksum, tmp dbfile.TempSpace) *Past {
 	p := &Past{spilled: tmp.NewSpill("the earlier state", snapshot, snapshot.Count()), position: position, sum: sum}
 	p.Overlay = pages.Overlay{Base: p.spilled, Changes: pages.Changes{Count: snapshot.Count(), Pages: map[uint32]*pages.Page{}}}
 	return p

@@ -10,9 +10,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
-	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -27,7 +27,7 @@ type Draft struct {
 
 	head Snapshot
 	// spills hold the pages that memory can't, each on top of the one before.
-	spills []*engine.Spill
+	spills []*dbfile.Spill
 }
 
 // Draft starts from the newest snapshot, even of a replica that has diverged. The caller must Release it.
@@ -111,9 +111,9 @@ func (d *Draft) memoryPages() int {
 	return int(min(max(cmp.Or(d.head.replica.Memory, math.MaxInt64)/4, leastHeavyBytes)/pages.Size, math.MaxInt32))
 }
 
-func (d *Draft) newSpill(base pages.Source, count uint32) *engine.Spill {
+func (d *Draft) newSpill(base pages.Source, count uint32) *dbfile.Spill {
 	r := d.head.replica
-	return engine.TempSpace{Dir: r.Pool.TempDir(), Room: r.Disk.SpareForTemp}.NewSpill("the log's last entries", base, count)
+	return dbfile.TempSpace{Dir: r.Pool.TempDir(), Room: r.Disk.SpareForTemp}.NewSpill("the log's last entries", base, count)
 }
 
 func (d *Draft) spillChanges() error {
@@ -123,7 +123,7 @@ func (d *Draft) spillChanges() error {
 	return d.spills[len(d.spills)-1].Take(d.Changes)
 }
 
-func (d *Draft) stack(s *engine.Spill) { d.Base, d.spills = s, append(d.spills, s) }
+func (d *Draft) stack(s *dbfile.Spill) { d.Base, d.spills = s, append(d.spills, s) }
 
 // spillBatch decodes a batch straight into a file, and returns its count of pages.
 func (d *Draft) spillBatch(batch *wire.Batch) (uint32, error) {

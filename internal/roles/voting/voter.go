@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/consensus"
 	"github.com/strandline/strandline/internal/commit/sequencer"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -157,7 +158,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 	q := sequencer.New(sequencer.Options{
 		Strand: v.ID, Level: v.Device.Level, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores, Memory: v.shared.Memory, Intake: &v.shared.intake,
 		Self:        v.Device.Self,
-		Temp:        engine.TempSpace{Dir: v.Device.Pool.TempDir(), Room: v.Device.Disk.SpareForTemp},
+		Temp:        dbfile.TempSpace{Dir: v.Device.Pool.TempDir(), Room: v.Device.Disk.SpareForTemp},
 		Waits:       v.shared.Waits,
 		Panicked:    v.Panicked,
 		Propose:     func(data []byte) (uint64, error) { return v.group.Propose(t, data) },

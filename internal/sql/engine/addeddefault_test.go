@@ -10,6 +10,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 )
 
 // The results are those of SQLite 3.54.1, for a row that is older than the column and for one that is newer.
@@ -47,7 +48,7 @@ func indexedByEarlierSQLite(fee string) string {
 
 func TestAnIndexOnAnAddedColumnStaysSoundAndImports(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "app.db")
-	must(t, withFile(background, path, "rwc", func(f *plainFile) error { return f.exec(exportedMembers + "); " + indexedByEarlierSQLite("0.00")) }))
+	must(t, WithFile(background, path, "rwc", func(f *PlainFile) error { return f.Exec(exportedMembers + "); " + indexedByEarlierSQLite("0.00")) }))
 	file, err := os.ReadFile(path)
 	must(t, err)
 	for _, s := range []*testStrand{openPages(t, file), importStrand(t, path)} {
@@ -83,7 +84,7 @@ func TestARowKeepsADefaultThatAnotherSQLiteWorkedOut(t *testing.T) {
 	cast.exec(`ALTER TABLE t ALTER COLUMN fee TO fee TEXT DEFAULT '0.00'`)
 	cast.want(fee, "0.00")
 
-	_, _, err = Import(background, path, TempSpace{Dir: t.TempDir()})
+	_, _, err = Import(background, path, dbfile.TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.Invalid, "UPDATE of every row")
 	db, err = sqlite3.Open(path)
 	must(t, err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 )
 
@@ -46,7 +47,7 @@ func walkPage(page *pages.Page, child func(at int), record func(start, end, rest
 	const minLocal = (pages.Size-12)*32/255 - 23
 	short := func(at int) int { return int(binary.BigEndian.Uint16(page[at:])) }
 	start := 0
-	if page[0] == sqliteMagic[0] {
+	if page[0] == dbfile.Magic[0] {
 		start = fileHeader
 	}
 	kind, header, maxLocal := page[start], start+8, (pages.Size-12)*64/255-23

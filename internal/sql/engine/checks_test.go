@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 )
 
 // SQLite copies a whole table into a like one without running the checks that the two share.
@@ -93,7 +94,7 @@ func TestImportRefusesARowThatBreaksACheck(t *testing.T) {
 		INSERT INTO "check"(signer, random, balance) VALUES('ann', 1, 1), ('ann', NULL, NULL), ('bob', %s);`
 	importStrand(t, writeFile(t, fmt.Sprintf(script, "1, 0"))).want(`SELECT count(*) FROM "check"`, "3")
 	for row, check := range map[string]string{"1, -1": "debt", "2, 0": "random = 1", "1, 7": "IS NOT 7"} {
-		_, _, err := Import(background, writeFile(t, fmt.Sprintf(script, row)), TempSpace{Dir: t.TempDir()})
+		_, _, err := Import(background, writeFile(t, fmt.Sprintf(script, row)), dbfile.TempSpace{Dir: t.TempDir()})
 		wantFailure(t, err, failure.Invalid, check)
 	}
 }

@@ -179,7 +179,7 @@ func (c *conn) eachRow(t *StoredTable, ids []programs.RowRange, visit func([]any
 		}
 		for err == nil && stmt.Step() {
 			row := make([]any, len(t.Columns))
-			if err = readColumns(stmt, row); err == nil {
+			if err = ReadColumns(stmt, row); err == nil {
 				err = visit(row)
 			}
 		}
@@ -188,7 +188,8 @@ func (c *conn) eachRow(t *StoredTable, ids []programs.RowRange, visit func([]any
 	return err // closing the connection ends the statement
 }
 
-func readColumns(stmt *sqlite3.Stmt, row []any) error {
+// ReadColumns fills a row from a statement, and keeps an empty blob apart from NULL.
+func ReadColumns(stmt *sqlite3.Stmt, row []any) error {
 	err := stmt.Columns(row...)
 	for i, value := range row {
 		if blob, ok := value.([]byte); ok && blob == nil {

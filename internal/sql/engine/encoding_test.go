@@ -9,6 +9,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 )
 
 func TestUTF16IsDecodedExactlyOrRefused(t *testing.T) {
@@ -33,7 +34,7 @@ func TestUTF16IsDecodedExactlyOrRefused(t *testing.T) {
 			end + halves[0]:             "line 2 ends in half",
 			end + "-":                   "line 2 ends in half",
 		} {
-			_, _, err := Import(background, writeFile(t, start+rest), TempSpace{Dir: t.TempDir()})
+			_, _, err := Import(background, writeFile(t, start+rest), dbfile.TempSpace{Dir: t.TempDir()})
 			wantFailure(t, err, failure.Invalid, reason)
 		}
 	}

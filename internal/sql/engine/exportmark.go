@@ -37,11 +37,11 @@ func (m Mark) imprint() []byte {
 }
 
 // writeMark also repeats the two settings of the header that are the application's, since a dump keeps only tables.
-func (f *plainFile) writeMark(m Mark) error {
+func (f *PlainFile) writeMark(m Mark) error {
 	if m == (Mark{}) {
 		return nil
 	}
-	return f.exec(fmt.Sprintf(`CREATE TABLE %s AS SELECT %d AS position, %d AS tenure, user_version, application_id, 1 AS checksummed
+	return f.Exec(fmt.Sprintf(`CREATE TABLE %s AS SELECT %d AS position, %d AS tenure, user_version, application_id, 1 AS checksummed
 		FROM pragma_user_version, pragma_application_id`, markTable, int64(m.Position), int64(m.Tenure)))
 }
 
@@ -64,8 +64,8 @@ func (m Mark) imprintFile(path string) error {
 }
 
 // readMark returns the mark that a file bears, even if it has been edited since, or is a dump.
-func (f *plainFile) readMark() (m Mark) {
-	rows, _ := f.query(`SELECT position, tenure FROM ` + markTable) // any other file has none
+func (f *PlainFile) readMark() (m Mark) {
+	rows, _ := f.Query(`SELECT position, tenure FROM ` + markTable) // any other file has none
 	if len(rows) != 1 {
 		return m
 	}
@@ -80,10 +80,10 @@ func (m Mark) isImprintedOn(header string) bool {
 
 // settleDump gives a file that a script has built the settings that its mark repeats, unless the script has set them itself.
 // It reports whether either has said what the user_version is.
-func (f *plainFile) settleDump() (hasVersion bool, _ error) {
+func (f *PlainFile) settleDump() (hasVersion bool, _ error) {
 	for _, name := range []string{"user_version", "application_id"} {
-		if rows, _ := f.query(`SELECT ` + name + ` FROM ` + markTable); len(rows) == 1 && !f.pragmasSet[name] { // as above
-			if err := f.exec(fmt.Sprintf("PRAGMA %s = %d", name, integer(rows[0][0]))); err != nil {
+		if rows, _ := f.Query(`SELECT ` + name + ` FROM ` + markTable); len(rows) == 1 && !f.pragmasSet[name] { // as above
+			if err := f.Exec(fmt.Sprintf("PRAGMA %s = %d", name, integer(rows[0][0]))); err != nil {
 				return false, err
 			}
 			f.notePragma(name)
@@ -92,7 +92,7 @@ func (f *plainFile) settleDump() (hasVersion bool, _ error) {
 	return f.pragmasSet["user_version"], nil
 }
 
-func (f *plainFile) notePragma(name string) {
+func (f *PlainFile) notePragma(name string) {
 	if f.pragmasSet == nil {
 		f.pragmasSet = map[string]bool{}
 	}

@@ -61,14 +61,14 @@ func freePagesOf(file io.ReaderAt, trunk uint32) (map[uint32]bool, error) {
 	return free, nil
 }
 
-func (f *plainFile) isChecksummed() bool {
-	rows, _ := f.query(`SELECT checksummed FROM ` + markTable) // any other file lacks that, as an earlier release's does
+func (f *PlainFile) isChecksummed() bool {
+	rows, _ := f.Query(`SELECT checksummed FROM ` + markTable) // any other file lacks that, as an earlier release's does
 	return len(rows) > 0
 }
 
 // isUnchanged reports whether an export's header shows that nobody has edited it. A copy into memory keeps its change counter through
 // any edit, but SQLite has then begun its cookie afresh.
-func (f *plainFile) isUnchanged(header string) bool {
+func (f *PlainFile) isUnchanged(header string) bool {
 	const fewChanges = 1 << 10
 	if !f.readMark().isImprintedOn(header) {
 		return false
@@ -78,7 +78,7 @@ func (f *plainFile) isUnchanged(header string) bool {
 }
 
 // checkUndamaged refuses an export whose bytes have changed though nobody has edited it. f is the file at path.
-func (f *plainFile) checkUndamaged(path string) error {
+func (f *PlainFile) checkUndamaged(path string) error {
 	if !f.isChecksummed() {
 		return nil
 	}

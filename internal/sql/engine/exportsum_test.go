@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 )
 
 func TestAnExportWithOneBitFlippedIsRefused(t *testing.T) {
@@ -19,9 +20,9 @@ func TestAnExportWithOneBitFlippedIsRefused(t *testing.T) {
 	importing := func(contents []byte, edit string) error {
 		must(t, os.WriteFile(path, contents, 0o600))
 		if edit != "" {
-			must(t, withFile(background, path, "rw", func(f *plainFile) error { return f.exec(edit) }))
+			must(t, WithFile(background, path, "rw", func(f *PlainFile) error { return f.Exec(edit) }))
 		}
-		_, cleanUp, err := Import(background, path, TempSpace{Dir: t.TempDir()})
+		_, cleanUp, err := Import(background, path, dbfile.TempSpace{Dir: t.TempDir()})
 		if err == nil {
 			err = cleanUp()
 		}
@@ -39,9 +40,8 @@ func TestAnExportWithOneBitFlippedIsRefused(t *testing.T) {
 	// This is what comes of copying it into memory, editing it there and serializing it.
 	copy(damaged[cookieAt:], []byte{0, 0, 0, 1})
 	must(t, importing(damaged, ""))
-	file, err := OpenRestoreFile(background, path, TempSpace{Dir: t.TempDir()})
+	file, err := ImportInto(background, path, filepath.Join(t.TempDir(), "copy"), dbfile.TempSpace{Dir: t.TempDir()})
 	must(t, err)
-	defer file.Close()
 	if file.Unchanged || file.Position != 2 {
 		t.Errorf("its origin is %+v", file.Origin)
 	}

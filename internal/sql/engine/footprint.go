@@ -135,24 +135,24 @@ func (t *StoredTable) numberFromHook(column func(int) (sqlite3.Value, error)) in
 	return t.number(row)
 }
 
-// Claim returns the values that the change wrote. That is the whole row if own, its commit's footprint, has that:
+// Written returns the values that the change wrote. That is the whole row if own, its commit's footprint, has that:
 // what looks like an update may then have been one row's deletion and another's insertion.
-func (r RowChange) Claim(own programs.Footprint) programs.Patch {
-	number := r.Table.number(r.either())
+func (r RowChange) Written(own programs.Footprint) programs.Patch {
+	number := r.Table.number(r.Either())
 	p := programs.Patch{Table: caps.Fold(r.Table.Name), Rows: []programs.RowRange{{Low: number, High: number}}}
 	if r.Old != nil && !slices.ContainsFunc(own, func(o programs.Patch) bool { return len(o.Columns) == 0 && o.Meets(p) }) {
-		for _, place := range r.changed() {
+		for _, place := range r.Changed() {
 			p.Columns = append(p.Columns, caps.Fold(r.Table.Columns[place]))
 		}
 	}
 	return p
 }
 
-// ClaimOf returns the values that must be untouched for a commit's changes to be undone. own is its footprint.
-func ClaimOf(changes []RowChange, own programs.Footprint) programs.Footprint {
+// WrittenBy returns the values that must be untouched for a commit's changes to be undone. own is its footprint.
+func WrittenBy(changes []RowChange, own programs.Footprint) programs.Footprint {
 	var all patches
 	for _, r := range changes {
-		one := r.Claim(own)
+		one := r.Written(own)
 		p := all.of(one.Table, one.Columns)
 		p.Rows = append(p.Rows, one.Rows...)
 	}

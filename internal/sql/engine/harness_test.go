@@ -214,3 +214,19 @@ func codeOf(err error) failure.Code {
 	}
 	return failure.From(err).Code
 }
+
+// PlanRestore is package restore's, which imports this one. So a test outside the package sets it.
+var PlanRestore func(path, tmp string, current pages.Source) ([]byte, error)
+
+// restoreFrom restores a file by rebuilding, or by sending only what differs, as for a large one.
+func (s *testStrand) restoreFrom(t *testing.T, path string, patch bool) error {
+	current := s.head.clone()
+	if patch {
+		current.Changes.Count = 256<<20/pages.Size + 1
+	}
+	program, err := PlanRestore(path, t.TempDir(), current)
+	if err != nil {
+		return err
+	}
+	return s.submit(admin, program).Err
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/ncruces/go-sqlite3/ext/fts5"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 )
 
 func TestAnImportedScriptCountsItsChanges(t *testing.T) {
@@ -29,7 +30,7 @@ func TestAnImportedScriptStoresNoIDOfNobody(t *testing.T) {
 			`CREATE TABLE t(v DEFAULT (` + call + `)); INSERT INTO t DEFAULT VALUES`,
 			`CREATE TABLE t(v); CREATE TRIGGER signed AFTER INSERT ON t BEGIN UPDATE t SET v = ` + call + `; END; INSERT INTO t VALUES(1)`,
 		} {
-			_, _, err := Import(background, writeFile(t, script), TempSpace{Dir: t.TempDir()})
+			_, _, err := Import(background, writeFile(t, script), dbfile.TempSpace{Dir: t.TempDir()})
 			wantFailure(t, err, failure.SQL, call)
 		}
 	}
@@ -57,7 +58,7 @@ func TestImportNamesTriggersAndTokenizersThatCannotWork(t *testing.T) {
 		must(t, err)
 		must(t, errors.Join(fts5.Register(db), db.Exec(tables+culprit), db.Close()))
 		for _, file := range []string{path, writeFile(t, tables+culprit)} {
-			_, _, err = Import(background, file, TempSpace{Dir: t.TempDir()})
+			_, _, err = Import(background, file, dbfile.TempSpace{Dir: t.TempDir()})
 			wantFailure(t, err, failure.SQL, "culprit")
 			equal(t, hasWord(errorText(err), "innocent"), false)
 		}
@@ -79,7 +80,7 @@ func TestOnlyARequirementOfTheWriterIsWaivedInAScript(t *testing.T) {
 		table + `SELECT require(NULL, 'no')`,
 		`CREATE TABLE t(n CHECK (require(n > 0, 'no'))); INSERT INTO t VALUES(NULL)`,
 	} {
-		if _, _, err := Import(background, writeFile(t, script), TempSpace{Dir: t.TempDir()}); err == nil {
+		if _, _, err := Import(background, writeFile(t, script), dbfile.TempSpace{Dir: t.TempDir()}); err == nil {
 			t.Error("it took", script)
 		}
 	}
@@ -95,7 +96,7 @@ func TestADumpIsImportedThoughItsChecksAskWhoTheWriterIs(t *testing.T) {
 			INSERT INTO notes VALUES('hi', 'ann', 'phone', 7); INSERT OR FAIL INTO notes VALUES('ho', 'bob', 'till', 9); COMMIT;`
 		importStrand(t, writeFile(t, dump)).want(`SELECT *, (SELECT count(*) FROM log) FROM notes`, "hi|ann|phone|7|2 ho|bob|till|9|2")
 		for _, verb := range []string{"INSERT", "INSERT OR ROLLBACK"} {
-			_, _, err := Import(background, writeFile(t, dump+verb+` INTO notes VALUES('bad', 'ann', 'phone', 7)`), TempSpace{Dir: t.TempDir()})
+			_, _, err := Import(background, writeFile(t, dump+verb+` INTO notes VALUES('bad', 'ann', 'phone', 7)`), dbfile.TempSpace{Dir: t.TempDir()})
 			wantFailure(t, err, failure.Rejected, "line 3: CHECK")
 		}
 	}
@@ -134,7 +135,7 @@ func TestAScriptsTriggerCannotRollBackForARowThatIsSkipped(t *testing.T) {
 
 func wantIgnoreRefused(t *testing.T, script string) {
 	t.Helper()
-	_, _, err := Import(background, script, TempSpace{Dir: t.TempDir()})
+	_, _, err := Import(background, script, dbfile.TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.SQL, "IGNORE could skip good rows")
 }
 
@@ -159,7 +160,7 @@ func TestTheSearchForAScriptsWriterIsBounded(t *testing.T) {
 	for last, want := range map[string]string{"(1, 'ann')": "UNIQUE", "(-1, 'ann')": "CHECK"} {
 		script := `CREATE TABLE notes(id INTEGER PRIMARY KEY, author, CHECK (author IN (strand_member(), strand_device(), strand_position()) OR author = author), CHECK (id >= 0));
 			INSERT INTO notes VALUES ` + rows.String() + last + ` /*` + strings.Repeat(" ", 1<<18) + `*/ RETURNING 1`
-		_, _, err := Import(background, writeFile(t, script), TempSpace{Dir: t.TempDir()})
+		_, _, err := Import(background, writeFile(t, script), dbfile.TempSpace{Dir: t.TempDir()})
 		wantFailure(t, err, failure.Rejected, "line 2: "+want)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
@@ -21,7 +22,7 @@ import (
 func importStrand(t *testing.T, path string) *testStrand {
 	t.Helper()
 	tmp := t.TempDir()
-	src, cleanUp, err := Import(background, path, TempSpace{Dir: tmp})
+	src, cleanUp, err := Import(background, path, dbfile.TempSpace{Dir: tmp})
 	must(t, err)
 	head := newMemory()
 	for n := range src.Count() {
@@ -101,19 +102,19 @@ func TestImportExplainsBadInput(t *testing.T) {
 		"CREATE TABLE t(id\u00a0INTEGER PRIMARY KEY)":                                           {Code: failure.SQL, Message: "no-break"},
 		"CREATE TABLE t(v);\n.import rows.csv t":                                                {Code: failure.SQL, Message: ".import is a command"},
 		"\x89PNG\x00\x00":                                                                       {Code: failure.Invalid, Message: "neither"},
-		sqliteMagic + strings.Repeat("x", 5000):                                                 {Code: failure.Invalid, Message: "not a database"},
+		dbfile.Magic + strings.Repeat("x", 5000):                                                {Code: failure.Invalid, Message: "not a database"},
 		"ATTACH '" + outside + "' AS o":                                                         {Code: failure.SQL, Message: "ATTACH"},
 		"ATTACH '" + outside + "' || '' AS o":                                                   {Code: failure.SQL, Message: "ATTACH"},
 		"VACUUM INTO '" + outside + "'":                                                         {Code: failure.SQL, Message: "ATTACH"},
 		"CREATE TABLE t(m REFERENCES strand_members ON DELETE CASCADE)":                         {Code: failure.Forbidden, Message: "foreign key"},
 	} {
 		tmp := t.TempDir()
-		_, _, err := Import(background, writeFile(t, contents), TempSpace{Dir: tmp})
+		_, _, err := Import(background, writeFile(t, contents), dbfile.TempSpace{Dir: tmp})
 		wantFailure(t, err, want.Code, want.Message)
 		wantEmpty(t, tmp)
 	}
 	wantEmpty(t, filepath.Dir(outside))
-	_, _, err := Import(background, outside, TempSpace{Dir: t.TempDir()})
+	_, _, err := Import(background, outside, dbfile.TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.Invalid, "outside.db")
 }
 
@@ -129,7 +130,7 @@ func TestExport(t *testing.T) {
 	must(t, s.writer.System(func(sys programs.System) error { return sys.Exec(`UPDATE strand_private_marks SET seq = 'top secret'`) }))
 	s.cut()
 	wantFailure(t, Export(background, s.head, writeFile(t, "a private key")), failure.Invalid, "not a SQLite database")
-	path := writeFile(t, sqliteMagic+"an earlier export")
+	path := writeFile(t, dbfile.Magic+"an earlier export")
 	cancelled, cancel := context.WithCancel(background)
 	cancel()
 	if err := Export(cancelled, s.head, path); !errors.Is(err, context.Canceled) {
@@ -162,10 +163,10 @@ func TestAnExportLeavesFreePagesOut(t *testing.T) {
 	}
 	files, _ := os.ReadDir(filepath.Dir(path))
 	equal(t, len(files), 1)
-	plainRows := func(f *plainFile) error {
-		rows, err := f.query(`SELECT rowid FROM t`)
+	plainRows := func(f *PlainFile) error {
+		rows, err := f.Query(`SELECT rowid FROM t`)
 		equal(t, show(rows), "7")
 		return err
 	}
-	must(t, withFile(background, path, "ro", plainRows))
+	must(t, WithFile(background, path, "ro", plainRows))
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 )
 
 func TestImportRebuildsAnIndexOnAFunctionThatHasChanged(t *testing.T) {
@@ -13,6 +14,6 @@ func TestImportRebuildsAnIndexOnAFunctionThatHasChanged(t *testing.T) {
 }
 
 func TestImportRefusesContentThatWouldPassForAPartOfItsIndex(t *testing.T) {
-	_, _, err := Import(background, writeFile(t, `CREATE TABLE notes_content(body); CREATE VIRTUAL TABLE notes USING fts5(body, content = 'notes_content')`), TempSpace{Dir: t.TempDir()})
+	_, _, err := Import(background, writeFile(t, `CREATE TABLE notes_content(body); CREATE VIRTUAL TABLE notes USING fts5(body, content = 'notes_content')`), dbfile.TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.SQL, "notes_content")
 }

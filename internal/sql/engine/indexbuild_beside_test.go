@@ -3,6 +3,8 @@ package engine
 import (
 	"errors"
 	"testing"
+
+	"github.com/strandline/strandline/internal/disk/dbfile"
 )
 
 func TestABuildOutlastsAnothersOptimizeAndItsOwnChangeOfAnotherTable(t *testing.T) {
@@ -20,7 +22,7 @@ func TestABuildOutlastsAnothersOptimizeAndItsOwnChangeOfAnotherTable(t *testing.
 func TestABuildMissesNoRowThatAnOverhaulChangesUnderTheSameSchema(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(k UNIQUE, a, b, u)`+indexedRows)
 	buildBeside(t, s, script(t, `CREATE INDEX i ON t(b)`), afterTheTrial(func() {
-		o := s.writer.BeginOverhaul(TempSpace{Dir: t.TempDir()})
+		o := s.writer.BeginOverhaul(dbfile.TempSpace{Dir: t.TempDir()})
 		o.Ready(false)
 		must(t, o.Run(background, s.head.clone(), admin, script(t, `CREATE TABLE IF NOT EXISTS log(x); UPDATE t SET b = b + 100`), Budget{}).Err)
 		_, err := o.Copy(o.Left())

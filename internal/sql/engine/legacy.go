@@ -27,7 +27,7 @@ func isLegacy(path string) bool {
 
 // copyWithRowIDs is vacuumInto for a file from elsewhere, which is at path. It fails if that has lost a row, or changed its id.
 // An export's checksum is tested here, since the copy no longer has it.
-func (f *plainFile) copyWithRowIDs(ctx context.Context, path, target string) error {
+func (f *PlainFile) copyWithRowIDs(ctx context.Context, path, target string) error {
 	if err := f.checkUndamaged(path); err != nil {
 		return err
 	}
@@ -41,9 +41,9 @@ func (f *plainFile) copyWithRowIDs(ctx context.Context, path, target string) err
 }
 
 // checkRowIDsIn compares f with its copy. Another program may have written to f since, so it looks only at the tables at risk.
-func (f *plainFile) checkRowIDsIn(ctx context.Context, target string) error {
-	return withFile(ctx, target, "ro", func(copied *plainFile) error {
-		tables, err := copied.query(renumberedTables)
+func (f *PlainFile) checkRowIDsIn(ctx context.Context, target string) error {
+	return WithFile(ctx, target, "ro", func(copied *PlainFile) error {
+		tables, err := copied.Query(renumberedTables)
 		if err != nil {
 			return err
 		}
@@ -65,18 +65,18 @@ const renumberedTables = `SELECT t.name, min(id.column1) FROM pragma_table_list 
 	GROUP BY t.name`
 
 // checkRowIDs fails unless the table's ids began at 1 and had no gaps, as its copy's. Rows that have been appended since don't count.
-func (f *plainFile) checkRowIDs(copied *plainFile, table, id string) error {
+func (f *PlainFile) checkRowIDs(copied *PlainFile, table, id string) error {
 	from := " FROM " + sqlite3.QuoteIdentifier(table)
-	last, err := copied.query("SELECT CAST(max(" + id + ") AS TEXT)" + from + " HAVING count(*) > 0")
+	last, err := copied.Query("SELECT CAST(max(" + id + ") AS TEXT)" + from + " HAVING count(*) > 0")
 	if err != nil || len(last) == 0 {
 		return err
 	}
 	summary := "SELECT min(" + id + "), count(*)" + from + " WHERE " + id + " <= " + text(last[0][0])
-	before, err := f.query(summary)
+	before, err := f.Query(summary)
 	if err != nil {
 		return err
 	}
-	after, err := copied.query(summary)
+	after, err := copied.Query(summary)
 	if err != nil || reflect.DeepEqual(before, after) {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/ration"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -200,7 +201,7 @@ func TestAnImportAndAnExportDrawOnTheBudget(t *testing.T) {
 		path := filepath.Join(dir, "script.sql")
 		must(t, os.WriteFile(path, []byte(`CREATE TABLE t AS SELECT length(randomblob(15000000) || randomblob(15000000)) AS n`), 0o600))
 		run := func() error {
-			_, cleanUp, err := Import(s.pool.ChargingFiles(t.Context(), ids.Strand{}), path, TempSpace{Dir: dir})
+			_, cleanUp, err := Import(s.pool.ChargingFiles(t.Context(), ids.Strand{}), path, dbfile.TempSpace{Dir: dir})
 			if err != nil {
 				return err
 			}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
@@ -32,10 +33,10 @@ func TestAnExportIsImportedThoughARowLacksItsGeneratedValue(t *testing.T) {
 	must(t, s.writer.System(func(sys programs.System) error { return sys.Exec(payments) }))
 	s.cut()
 	must(t, Export(background, s.head, path))
-	src, cleanUp, err := Import(background, path, TempSpace{Dir: t.TempDir()})
+	src, cleanUp, err := Import(background, path, dbfile.TempSpace{Dir: t.TempDir()})
 	must(t, err)
 	check := script(t, `SELECT require((SELECT n FROM payments WHERE rowid = 1) = '7', 'lost')`)
 	must(t, errors.Join(s.pool.Trial(background, Base{Pages: src}, admin, check, true, Budget{}).Err, cleanUp()))
-	_, _, err = Import(background, writeFile(t, payments), TempSpace{Dir: t.TempDir()})
+	_, _, err = Import(background, writeFile(t, payments), dbfile.TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.Rejected, "a row of payments")
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
@@ -93,7 +94,7 @@ func TestAMigrationAnswersOnlyForItsOwnOrphans(t *testing.T) {
 func TestImportRefusesAnIndexThatDisagreesWithItsTable(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "torn.db")
 	change := func(sql string) []byte {
-		must(t, withFile(background, path, "rwc", func(f *plainFile) error { return f.exec(sql) }))
+		must(t, WithFile(background, path, "rwc", func(f *PlainFile) error { return f.Exec(sql) }))
 		file, err := os.ReadFile(path)
 		must(t, err)
 		return file
@@ -101,26 +102,8 @@ func TestImportRefusesAnIndexThatDisagreesWithItsTable(t *testing.T) {
 	older := change(`CREATE TABLE members(handle); CREATE UNIQUE INDEX handles ON members(handle); INSERT INTO members VALUES('one'), ('two')`)
 	newer := change(`UPDATE members SET handle = 'new' WHERE handle = 'two'`)
 	must(t, os.WriteFile(path, append(newer[:2*4096], older[2*4096:]...), 0o600))
-	_, _, err := Import(background, path, TempSpace{Dir: t.TempDir()})
+	_, _, err := Import(background, path, dbfile.TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.Invalid, "missing from index handles")
-}
-
-// restoreFrom restores a file by rebuilding, or by sending only what differs, as for a large one.
-func (s *testStrand) restoreFrom(t *testing.T, path string, patch bool) error {
-	b, err := OpenRestoreFile(background, path, TempSpace{Dir: t.TempDir()})
-	if err != nil {
-		return err
-	}
-	defer func() { must(t, b.Close()) }()
-	current := s.head.clone()
-	if patch {
-		current.Changes.Count = maxRebuiltPages + 1
-	}
-	program, err := b.Program(background, current, 0)
-	if err != nil {
-		return err
-	}
-	return s.submit(admin, program).Err
 }
 
 func TestAStrandsOwnExportCanBeRestored(t *testing.T) {

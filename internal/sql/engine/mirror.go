@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
-	"syscall"
 
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -18,8 +17,8 @@ import (
 // A row that was inserted, changed or deleted is in the old or the new version of a leaf that has changed, or has an
 // overflow page that has. The mirror notes which rows each page held when it was copied, and looks up the rest.
 
-// mirror is a file of the strand's pages, which can follow the strand. Page numbers count from 1.
-type mirror struct {
+// Mirror is a file of the strand's pages, which can follow the strand. Page numbers count from 1.
+type Mirror struct {
 	path    string
 	cookie  uint32
 	digests []pages.Digest
@@ -28,8 +27,8 @@ type mirror struct {
 	// holders has, for each page that is still as it was copied, 1 more than its place in held, or 0 if it has no rows.
 	holders []uint32
 	held    []heldRows
-	// suspects has the rows that may differ from the restore's file. A table that it lacks may differ anywhere.
-	suspects map[string][]programs.RowRange
+	// Suspects has the rows that may differ from the restore's file. A table that it lacks may differ anywhere.
+	Suspects map[string][]programs.RowRange
 }
 
 // heldRows is a leaf's, or all those of a table without row ids.
@@ -59,28 +58,16 @@ func cookieOf(src pages.Source) (uint32, error) {
 	return binary.BigEndian.Uint32(first[40:]), err
 }
 
-// copyPages writes a database as it is, private tables and all.
-func copyPages(ctx context.Context, src pages.Source, path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err == nil {
-		err = errors.Join(WritePages(ctx, src, &syncingFile{file: file}), file.Close())
-	}
-	if errors.Is(err, syscall.ENOSPC) {
-		return errNoTempSpace(0)
-	}
-	return err
-}
-
-// newMirror surveys src, of which path has a copy. Only its suspects are known to differ from the restore's file.
-func newMirror(ctx context.Context, src pages.Source, path string, suspects map[string][]programs.RowRange) (m *mirror, err error) {
-	m = &mirror{path: path, roots: map[string]uint32{}, suspects: suspects, digests: make([]pages.Digest, src.Count()), holders: make([]uint32, src.Count()+1)}
+// NewMirror surveys src, of which path has a copy. Only its suspects are known to differ from the restore's file.
+func NewMirror(ctx context.Context, src pages.Source, path string, suspects map[string][]programs.RowRange) (m *Mirror, err error) {
+	m = &Mirror{path: path, roots: map[string]uint32{}, Suspects: suspects, digests: make([]pages.Digest, src.Count()), holders: make([]uint32, src.Count()+1)}
 	m.cookie, err = cookieOf(src)
 	for n := uint32(0); n < src.Count() && err == nil; n++ {
 		m.digests[n], err = digestOf(src, n)
 	}
 	var tables [][]any
-	err = cmp.Or(err, withFile(ctx, path, "ro", func(f *plainFile) (err error) {
-		tables, err = f.query(`SELECT name, rootpage FROM sqlite_schema WHERE type = 'table' AND rootpage > 0`)
+	err = cmp.Or(err, WithFile(ctx, path, "ro", func(f *PlainFile) (err error) {
+		tables, err = f.Query(`SELECT name, rootpage FROM sqlite_schema WHERE type = 'table' AND rootpage > 0`)
 		return err
 	}))
 	if err != nil {
@@ -100,7 +87,7 @@ func newMirror(ctx context.Context, src pages.Source, path string, suspects map[
 }
 
 // survey notes the rows that each of a table's pages holds.
-func (m *mirror) survey(ctx context.Context, src pages.Source, table string, root uint32) error {
+func (m *Mirror) survey(ctx context.Context, src pages.Source, table string, root uint32) error {
 	var overflow pages.Page
 	return eachNode(ctx, src, root, func(uint32) bool { return true }, func(number uint32, page *pages.Page, cells []cell) error {
 		hasIDs := page[0] == leafTable || page[0] == interiorTable
@@ -158,8 +145,8 @@ func eachNode(ctx context.Context, src pages.Source, root uint32, wanted func(ui
 
 var errRedefined = errors.New("the strand's schema has changed")
 
-// follow brings the file and the suspects up to a later state. After an error the mirror is of no use.
-func (m *mirror) follow(ctx context.Context, src pages.Source) error {
+// Follow brings the file and the suspects up to a later state. After an error the mirror is of no use.
+func (m *Mirror) Follow(ctx context.Context, src pages.Source) error {
 	if cookie, err := cookieOf(src); err != nil || cookie != m.cookie || int(src.Count()) < len(m.digests) {
 		return cmp.Or(err, errRedefined)
 	}
@@ -174,7 +161,7 @@ func (m *mirror) follow(ctx context.Context, src pages.Source) error {
 }
 
 // suspectLeaves suspects the rows of each leaf that a table has gained or lost. One can pass to another table unchanged.
-func (m *mirror) suspectLeaves(ctx context.Context, src pages.Source) (err error) {
+func (m *Mirror) suspectLeaves(ctx context.Context, src pages.Source) (err error) {
 	stays := make([]bool, len(m.held))
 	for table, root := range m.roots {
 		isNoOldLeaf := func(number uint32) bool {
@@ -201,7 +188,7 @@ func (m *mirror) suspectLeaves(ctx context.Context, src pages.Source) (err error
 }
 
 // copyChanges suspects the rows that the changed pages held.
-func (m *mirror) copyChanges(src pages.Source, file *os.File) error {
+func (m *Mirror) copyChanges(src pages.Source, file *os.File) error {
 	added := int(src.Count()) - len(m.digests)
 	m.digests, m.holders = append(m.digests, make([]pages.Digest, added)...), append(m.holders, make([]uint32, added)...)
 	var page pages.Page
@@ -224,10 +211,10 @@ func (m *mirror) copyChanges(src pages.Source, file *os.File) error {
 	return nil
 }
 
-func (m *mirror) suspect(rows heldRows) {
+func (m *Mirror) suspect(rows heldRows) {
 	if rows.leaf == 0 {
-		delete(m.suspects, rows.table)
+		delete(m.Suspects, rows.table)
 	} else {
-		m.suspects[rows.table] = append(m.suspects[rows.table], rows.ids)
+		m.Suspects[rows.table] = append(m.Suspects[rows.table], rows.ids)
 	}
 }

@@ -107,8 +107,8 @@ func ambiguousColumns(query queryFunc, src pages.Source, table string, ambiguous
 }
 
 // checkDefaults refuses a file, at path, whose rows might change their values by an import.
-func (f *plainFile) checkDefaults(path string, ambiguous func(column) bool) error {
-	tables, err := f.query(`SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage > 0`)
+func (f *PlainFile) checkDefaults(path string, ambiguous func(column) bool) error {
+	tables, err := f.Query(`SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage > 0`)
 	if err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func (f *plainFile) checkDefaults(path string, ambiguous func(column) bool) erro
 	}
 	defer src.Close()
 	for _, t := range tables {
-		if names, err := ambiguousColumns(f.query, src, text(t[0]), ambiguous); err != nil {
+		if names, err := ambiguousColumns(f.Query, src, text(t[0]), ambiguous); err != nil {
 			return err
 		} else if names != "" {
 			return failure.New(failure.Invalid, "some rows of %s are older than a column whose default each version of SQLite reads differently (%s): "+

@@ -20,7 +20,7 @@ import (
 func writtenByPlainSQLite(t *testing.T, script string) *testStrand {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "old.db")
-	must(t, withFile(background, path, "rwc", func(f *plainFile) error { return f.exec(script) }))
+	must(t, WithFile(background, path, "rwc", func(f *PlainFile) error { return f.Exec(script) }))
 	file, err := os.ReadFile(path)
 	must(t, err)
 	return openPages(t, file)
@@ -143,8 +143,8 @@ func TestAScrubMergesAnIndexWithinTheRoomThatThereIs(t *testing.T) {
 func TestAnOlderExportIsMendedAsItIsRestored(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "export.db")
 	must(t, os.WriteFile(path, olderSQLitesFile(t), 0o600))
-	must(t, withFile(background, path, "rwc", func(f *plainFile) error {
-		return f.exec(exportedMembers + `); CREATE VIEW today AS SELECT date('now', 'localtime'); CREATE TABLE t(x CHECK (x = pow(2, 2)));
+	must(t, WithFile(background, path, "rwc", func(f *PlainFile) error {
+		return f.Exec(exportedMembers + `); CREATE VIEW today AS SELECT date('now', 'localtime'); CREATE TABLE t(x CHECK (x = pow(2, 2)));
 			PRAGMA ignore_check_constraints = ON; INSERT INTO t VALUES(4.000000000000001)`)
 	}))
 	for _, patch := range []bool{false, true} {

@@ -13,8 +13,8 @@ import (
 func oldIndexWithNoContent(t *testing.T) *testStrand {
 	path := filepath.Join(t.TempDir(), "old.db")
 	must(t, os.WriteFile(path, olderSQLitesFile(t), 0o600))
-	must(t, withFile(background, path, "rwc", func(f *plainFile) error {
-		return f.exec(`PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'body', 'body, content = ""') WHERE name = 'edited'`)
+	must(t, WithFile(background, path, "rwc", func(f *PlainFile) error {
+		return f.Exec(`PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'body', 'body, content = ""') WHERE name = 'edited'`)
 	}))
 	file, err := os.ReadFile(path)
 	must(t, err)

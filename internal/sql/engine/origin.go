@@ -53,7 +53,7 @@ func (o Origin) Waiver() string {
 	return `UPDATE ` + markTable + ` SET tenure = NULL`
 }
 
-func (f *plainFile) hasWaiver() bool {
-	rows, _ := f.query(`SELECT 1 FROM ` + markTable + ` WHERE tenure IS NULL`) // most files lack the table
+func (f *PlainFile) hasWaiver() bool {
+	rows, _ := f.Query(`SELECT 1 FROM ` + markTable + ` WHERE tenure IS NULL`) // most files lack the table
 	return len(rows) > 0
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -28,7 +29,7 @@ import (
 // Broken, Report and End.
 type Overhaul struct {
 	writer *Writer
-	tmp    TempSpace
+	tmp    dbfile.TempSpace
 	fence  *fence
 	// recorded says that the strand keeps a history, which needs the footprint.
 	recorded  bool
@@ -39,7 +40,7 @@ type Overhaul struct {
 	prepared atomic.Uint32
 
 	base  *fenced
-	spill *Spill
+	spill *dbfile.Spill
 	move
 	// trunks and leaves are those that it has parked, in any run.
 	trunks, leaves []uint32
@@ -52,7 +53,7 @@ func MayOverhaul(base pages.Source, env programs.Env, program []byte) (may bool)
 }
 
 // BeginOverhaul must wait until nothing is parked. The caller must call End, and then Close.
-func (w *Writer) BeginOverhaul(tmp TempSpace) *Overhaul {
+func (w *Writer) BeginOverhaul(tmp dbfile.TempSpace) *Overhaul {
 	if w.fence != nil || w.parked.Parked > 0 {
 		panic("engine: an overhaul has begun before the last was over")
 	}
@@ -96,7 +97,8 @@ func (o *Overhaul) Run(ctx context.Context, snapshot pages.Source, env programs.
 			if o.footprint = programs.EveryValue().EncodeWithin(MaxRecordedBytes); o.recorded {
 				o.footprint = c.footprintOf(true)
 			}
-			o.spill.count, o.base.loose = c.file.count, nil
+			o.spill.Resize(c.file.count)
+			o.base.loose = nil
 			return o.plan(ctx, c)
 		})
 		if err != nil {
@@ -267,7 +269,7 @@ func (o *Overhaul) finishDraft() error {
 				return err
 			})
 		}, true)
-		o.spill.count = c.file.count
+		o.spill.Resize(c.file.count)
 		return asFault(err)
 	})
 }

@@ -70,9 +70,7 @@ func (o *Overhaul) noteCounters(c *conn) (err error) {
 		m.redefined[table] = now[table].text != was.text
 	}
 	m.after, err = c.countersByName()
-	if o.spill.Has(m.root - 1) {
-		o.spill.slots[m.root-1] = 0 // so that the switch finds the strand's
-	}
+	o.spill.Revert(m.root - 1) // so that the switch finds the strand's
 	return cmp.Or(listing, err)
 }
 

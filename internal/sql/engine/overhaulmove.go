@@ -84,7 +84,7 @@ func (o *Overhaul) takeFreed() error {
 
 // visit returns nil for a page that SQLite never came to, and so changed nothing behind.
 func (o *Overhaul) visit(number uint32) (*pages.Page, error) {
-	if number < 1 || number > o.spill.count {
+	if number < 1 || number > o.spill.Count() {
 		return nil, errMalformedTree
 	}
 	if number > 1 && !o.spill.Has(number-1) && !o.fence.isUsed(number) {
@@ -223,7 +223,7 @@ func (o *Overhaul) sourcesOf(numbers []uint32) (sources []uint32) {
 }
 
 func (o *Overhaul) copyUpTo(first *pages.Page, end int) error {
-	o.places = grown(o.places, o.spill.count)
+	o.places = grown(o.places, o.spill.Count())
 	for ; o.placed < min(end+1, len(o.moving)); o.placed++ { // one more, to which an overflow page may lead
 		for o.placed >= len(o.leaves) {
 			trunk, leaves, err := o.writer.parkMore(first, len(o.moving)-o.placed)

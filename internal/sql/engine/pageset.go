@@ -31,3 +31,8 @@ func (s pageSet) all() iter.Seq[uint32] {
 		}
 	}
 }
+
+// grown returns a list that has a place for a number.
+func grown(list []uint32, number uint32) []uint32 {
+	return append(list, make([]uint32, max(int(number)+1-len(list), 0))...)
+}

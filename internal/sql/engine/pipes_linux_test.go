@@ -10,6 +10,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 )
 
 func TestADatabaseInWALModeIsNotTakenFromAPipe(t *testing.T) {
@@ -27,7 +28,7 @@ func TestADatabaseInWALModeIsNotTakenFromAPipe(t *testing.T) {
 		must(t, errors.Join(err, in.Close()))
 		return fmt.Sprint("/proc/self/fd/", out.Fd())
 	}
-	_, _, err := Import(background, piped("WAL"), TempSpace{Dir: t.TempDir()})
+	_, _, err := Import(background, piped("WAL"), dbfile.TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.Invalid, "-wal")
 	_, err = OpenInput(background, piped("WAL"))
 	wantFailure(t, err, failure.Invalid, "-wal")

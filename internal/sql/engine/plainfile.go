@@ -18,9 +18,9 @@ import (
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
 
-// plainFile is a connection to an ordinary SQLite file, in Strandline's dialect.
-type plainFile struct {
-	db    *sqlite3.Conn
+// PlainFile is a connection to an ordinary SQLite file, in Strandline's dialect.
+type PlainFile struct {
+	DB    *sqlite3.Conn
 	world world
 	// pragmasSet has those of the application's settings that a script has given a value.
 	pragmasSet map[string]bool
@@ -35,8 +35,8 @@ func fileURI(path, query string) (string, error) {
 	return uri.String(), err
 }
 
-// withFile opens path in one of SQLite's modes (ro, rw or rwc) for the length of fn.
-func withFile(ctx context.Context, path, mode string, fn func(*plainFile) error) (err error) {
+// WithFile opens path in one of SQLite's modes (ro, rw or rwc) for the length of fn.
+func WithFile(ctx context.Context, path, mode string, fn func(*PlainFile) error) (err error) {
 	uri, err := fileURI(path, "mode="+mode)
 	if err != nil {
 		return err
@@ -62,7 +62,7 @@ func withFile(ctx context.Context, path, mode string, fn func(*plainFile) error)
 	if err != nil {
 		return err
 	}
-	f := &plainFile{db: db}
+	f := &PlainFile{DB: db}
 	env := programs.Env{Now: time.Now()}
 	rand.Read(env.Seed[:])
 	f.world.enter(db, env)
@@ -77,23 +77,21 @@ func withFile(ctx context.Context, path, mode string, fn func(*plainFile) error)
 	if err := errors.Join(inStatements, inDefinitions, unchecked, f.world.install(db, m), db.BusyTimeout(5*time.Second)); err != nil {
 		return err
 	}
-	if err := f.exec(`PRAGMA foreign_keys=OFF; PRAGMA secure_delete=ON; PRAGMA trusted_schema=ON`); err != nil {
+	if err := f.Exec(`PRAGMA foreign_keys=OFF; PRAGMA secure_delete=ON; PRAGMA trusted_schema=ON`); err != nil {
 		return err
 	}
 	return fn(f)
 }
 
-func (f *plainFile) exec(sql string) error { return f.world.explain(f.db.Exec(sql)) }
+// Exec runs a script.
+func (f *PlainFile) Exec(sql string) error { return f.Explain(f.DB.Exec(sql)) }
 
-// attachTables lets a read-only connection see another file's tables. Under a schema's name other than main, SQLite can't
-// load a view or trigger that says "main", and only writable_schema has it pass over those.
-func (f *plainFile) attachTables(path, schema string) error {
-	return f.exec(`PRAGMA writable_schema = ON; ATTACH ` + sqlite3.Quote(path) + ` AS ` + schema)
-}
+// Explain gives an error of DB's its code and its cause.
+func (f *PlainFile) Explain(err error) error { return f.world.explain(err) }
 
-// query takes only integers as arguments.
-func (f *plainFile) query(sql string, args ...any) (rows [][]any, err error) {
-	stmt, _, err := f.db.Prepare(sql)
+// Query takes only integers as arguments.
+func (f *PlainFile) Query(sql string, args ...any) (rows [][]any, err error) {
+	stmt, _, err := f.DB.Prepare(sql)
 	if err != nil {
 		return nil, f.world.explain(err)
 	}
@@ -108,8 +106,8 @@ func (f *plainFile) query(sql string, args ...any) (rows [][]any, err error) {
 }
 
 // dropAll drops everything whose name has the prefix.
-func (f *plainFile) dropAll(prefix string) error {
-	objects, err := f.query(`SELECT type, name FROM sqlite_schema ORDER BY rootpage`) // virtual tables before their own
+func (f *PlainFile) dropAll(prefix string) error {
+	objects, err := f.Query(`SELECT type, name FROM sqlite_schema ORDER BY rootpage`) // virtual tables before their own
 	if err != nil {
 		return err
 	}
@@ -119,14 +117,14 @@ func (f *plainFile) dropAll(prefix string) error {
 			fmt.Fprintf(&script, "DROP %s IF EXISTS %s;", o[0], sqlite3.QuoteIdentifier(name))
 		}
 	}
-	return f.exec("BEGIN;" + script.String() + "COMMIT")
+	return f.Exec("BEGIN;" + script.String() + "COMMIT")
 }
 
 // vacuumInto copies the database to a file that is empty or absent, with a strand's layout and the same row ids.
-func (f *plainFile) vacuumInto(target string) error {
+func (f *PlainFile) vacuumInto(target string) error {
 	uri, err := fileURI(target, "reserve=0")
 	if err != nil {
 		return err
 	}
-	return f.exec(`PRAGMA foreign_keys=OFF; PRAGMA page_size=4096; PRAGMA auto_vacuum=NONE; VACUUM INTO ` + sqlite3.Quote(uri))
+	return f.Exec(`PRAGMA foreign_keys=OFF; PRAGMA page_size=4096; PRAGMA auto_vacuum=NONE; VACUUM INTO ` + sqlite3.Quote(uri))
 }

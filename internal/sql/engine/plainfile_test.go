@@ -10,9 +10,9 @@ import (
 func TestWorkOnAFileThatIsInterruptedGivesItsContextsError(t *testing.T) {
 	ctx, cancel := context.WithCancel(background)
 	defer cancel()
-	err := withFile(ctx, filepath.Join(t.TempDir(), "file.db"), "rwc", func(f *plainFile) error {
+	err := WithFile(ctx, filepath.Join(t.TempDir(), "file.db"), "rwc", func(f *PlainFile) error {
 		cancel()
-		return f.exec(`SELECT count(*) FROM generate_series(1, 1e9)`)
+		return f.Exec(`SELECT count(*) FROM generate_series(1, 1e9)`)
 	})
 	if !errors.Is(err, context.Canceled) {
 		t.Error("it gave", err)
@@ -22,7 +22,7 @@ func TestWorkOnAFileThatIsInterruptedGivesItsContextsError(t *testing.T) {
 func TestAFileThatIsInterruptedAsItOpensGivesItsContextsError(t *testing.T) {
 	ctx, cancel := context.WithCancel(background)
 	cancel()
-	if err := withFile(ctx, filepath.Join(t.TempDir(), "file.db"), "rwc", func(*plainFile) error { return nil }); !errors.Is(err, context.Canceled) {
+	if err := WithFile(ctx, filepath.Join(t.TempDir(), "file.db"), "rwc", func(*PlainFile) error { return nil }); !errors.Is(err, context.Canceled) {
 		t.Error("it gave", err)
 	}
 }

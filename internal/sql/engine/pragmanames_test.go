@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 )
 
 func TestNothingTakesTheNameOfAPragmasFunction(t *testing.T) {
@@ -18,6 +19,6 @@ func TestNothingTakesTheNameOfAPragmasFunction(t *testing.T) {
 	}
 	s.exec(`CREATE INDEX pragma_page_size ON pragma_notes(x)`)
 
-	_, _, err := Import(background, writeFile(t, `CREATE TABLE pragma_user_version(x)`), TempSpace{Dir: t.TempDir()})
+	_, _, err := Import(background, writeFile(t, `CREATE TABLE pragma_user_version(x)`), dbfile.TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.SQL, "would hide SQLite's function")
 }

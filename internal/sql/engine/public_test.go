@@ -5,14 +5,16 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/strandline/strandline/internal/disk/dbfile"
 )
 
 func TestPublicPagesAreASoundDatabaseWithNothingPrivate(t *testing.T) {
 	dir := t.TempDir()
 	whole, public := filepath.Join(dir, "whole.db"), filepath.Join(dir, "public.db")
 	// Rows of each size around a page's limits, in every kind of b-tree, fill several trunks of a free list that isn't empty.
-	must(t, withFile(background, whole, "rwc", func(f *plainFile) error {
-		return f.exec(`PRAGMA secure_delete=ON; BEGIN; CREATE TABLE t(body); CREATE TABLE gone(body);
+	must(t, WithFile(background, whole, "rwc", func(f *PlainFile) error {
+		return f.Exec(`PRAGMA secure_delete=ON; BEGIN; CREATE TABLE t(body); CREATE TABLE gone(body);
 			CREATE TABLE strand_private_rows(id INTEGER PRIMARY KEY, body UNIQUE);
 			CREATE TABLE strand_private_keyed(body PRIMARY KEY) WITHOUT ROWID;
 			CREATE TABLE strand_private_small(body); INSERT INTO strand_private_small VALUES('secret');
@@ -28,13 +30,13 @@ func TestPublicPagesAreASoundDatabaseWithNothingPrivate(t *testing.T) {
 	src, err := newStrand(t, "").pool.Public(background, Base{Index: 1 << 20, Pages: file})
 	must(t, err)
 	var sent bytes.Buffer
-	must(t, WritePages(background, src, &sent))
+	must(t, dbfile.WritePages(background, src, &sent))
 	if bytes.Contains(sent.Bytes(), []byte("secret")) {
 		t.Error("a private row was sent")
 	}
 	must(t, os.WriteFile(public, sent.Bytes(), 0o600))
-	must(t, withFile(background, public, "ro", func(f *plainFile) error {
-		rows, err := f.query(`SELECT *, (SELECT count(*) FROM t), (SELECT count(*) FROM strand_private_keyed) FROM pragma_integrity_check`)
+	must(t, WithFile(background, public, "ro", func(f *PlainFile) error {
+		rows, err := f.Query(`SELECT *, (SELECT count(*) FROM t), (SELECT count(*) FROM strand_private_keyed) FROM pragma_integrity_check`)
 		equal(t, rows, [][]any{{"ok", int64(1000), int64(0)}})
 		return err
 	}))

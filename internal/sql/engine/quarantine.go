@@ -87,8 +87,8 @@ func StartQuarantine(s programs.System) error {
 	return s.Exec(quarantineOf(slices.DeleteFunc(list, func(s suspect) bool { return s.kind != oldWords })))
 }
 
-// tablesInQuarantine names the tables of a database that have a suspect.
-func tablesInQuarantine(ctx context.Context, src pages.Source) (tables []string, _ error) {
+// TablesInQuarantine names the tables of a database that have a suspect.
+func TablesInQuarantine(ctx context.Context, src pages.Source) (tables []string, _ error) {
 	c, err := openConn(src, "")
 	if err != nil {
 		return nil, err

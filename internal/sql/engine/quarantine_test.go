@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 )
 
 // read returns the error of a query on a device.
@@ -130,12 +131,12 @@ func TestAQuarantineOutlastsAnExportAndItsRestore(t *testing.T) {
 	exported := filepath.Join(t.TempDir(), "new.db")
 	must(t, ExportAt(background, s.head, Mark{Position: 1}, exported))
 	for _, path := range []string{old, exported} {
-		must(t, withFile(background, path, "rw", func(f *plainFile) error { return f.exec(`DROP TABLE same_prices`) }))
-		_, err := OpenRestoreFile(background, path, TempSpace{Dir: t.TempDir()})
+		must(t, WithFile(background, path, "rw", func(f *PlainFile) error { return f.Exec(`DROP TABLE same_prices`) }))
+		_, err := ImportInto(background, path, filepath.Join(t.TempDir(), "copy"), dbfile.TempSpace{Dir: t.TempDir()})
 		wantFailure(t, err, failure.Invalid, "rows of fees")
 	}
-	must(t, withFile(background, old, "rw", func(f *plainFile) error {
-		return f.exec(`DROP TRIGGER kept; DROP INDEX by_fee; UPDATE fees SET fee = '1.50' WHERE id = 1; DROP INDEX by_round; DROP TABLE keyed`)
+	must(t, WithFile(background, old, "rw", func(f *PlainFile) error {
+		return f.Exec(`DROP TRIGGER kept; DROP INDEX by_fee; UPDATE fees SET fee = '1.50' WHERE id = 1; DROP INDEX by_round; DROP TABLE keyed`)
 	}))
 	const firstSearch = 8
 	for _, q := range oldQueries[:firstSearch] {
@@ -174,7 +175,7 @@ func TestAnUnchangedExportVouchesForItsSearchIndexes(t *testing.T) {
 	s.want(search, "1")
 	importStrand(t, path).want(search, "1")
 
-	must(t, withFile(background, path, "rw", func(f *plainFile) error { return f.exec(`CREATE TABLE edited(a)`) }))
+	must(t, WithFile(background, path, "rw", func(f *PlainFile) error { return f.Exec(`CREATE TABLE edited(a)`) }))
 	wantFailure(t, importStrand(t, path).read(search), failure.Rejected, "no content")
 }
 
@@ -198,7 +199,7 @@ func TestNoCopyLosesARowWhoseKeyHasBecomeEqualToAnother(t *testing.T) {
 	file, err := os.ReadFile(path)
 	must(t, err)
 	equal(t, openPages(t, file).unscreened(`SELECT count(*) FROM same_prices`), "3")
-	_, _, err = Import(background, path, TempSpace{Dir: t.TempDir()})
+	_, _, err = Import(background, path, dbfile.TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.Invalid, "same_prices")
 }
 

@@ -77,17 +77,17 @@ func (d *drop) refusal(where string) error {
 }
 
 // runDrop holds a script that is imported to the same rule. As in SQLite, it can't switch keys off inside a transaction.
-func (f *plainFile) runDrop(sql string) error {
+func (f *PlainFile) runDrop(sql string) error {
 	d := dropOf(&prepared{Shape: sqltext.ShapeOf(sql)})
 	if d == nil {
-		return f.exec(sql)
+		return f.Exec(sql)
 	}
-	if err := f.exec(flushSearches); err != nil {
+	if err := f.Exec(flushSearches); err != nil {
 		return err
 	}
-	f.db.PreUpdateHook(func(row sqlite3.PreUpdateData) { d.note(&row) })
-	err := cmp.Or(f.exec(sql), f.exec(flushSearches))
-	f.db.PreUpdateHook(nil)
+	f.DB.PreUpdateHook(func(row sqlite3.PreUpdateData) { d.note(&row) })
+	err := cmp.Or(f.Exec(sql), f.Exec(flushSearches))
+	f.DB.PreUpdateHook(nil)
 	if len(d.changed) > 0 {
 		return d.refusal("before any BEGIN")
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
@@ -148,7 +149,7 @@ func TestAScriptThatIsImportedDoesNotSilentlyEmptyAChildTable(t *testing.T) {
 		DROP TABLE users; CREATE TABLE users(id INTEGER PRIMARY KEY); INSERT INTO users VALUES(1); COMMIT`
 	importStrand(t, writeFile(t, tables+rebuild)).want(`SELECT payer FROM payments`, "1")
 	withKeys := writeFile(t, `PRAGMA foreign_keys = ON;`+tables+rebuild)
-	_, _, err := Import(background, withKeys, TempSpace{Dir: t.TempDir()})
+	_, _, err := Import(background, withKeys, dbfile.TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.Rejected, "before any BEGIN")
 	wantFailure(t, newStrand(t, "").restoreFrom(t, withKeys, false), failure.Rejected, "rows of payments")
 }
@@ -171,7 +172,7 @@ func TestADropChangesNoVirtualTable(t *testing.T) {
 		})
 		t.Run(module+" imported", func(t *testing.T) {
 			for _, drop := range []string{tables + `DROP TABLE users`, `BEGIN;` + tables + `DROP TABLE users; COMMIT`} {
-				_, _, err := Import(background, writeFile(t, `PRAGMA foreign_keys = ON;`+drop), TempSpace{Dir: t.TempDir()})
+				_, _, err := Import(background, writeFile(t, `PRAGMA foreign_keys = ON;`+drop), dbfile.TempSpace{Dir: t.TempDir()})
 				wantFailure(t, err, failure.Rejected, "rows of other:")
 			}
 			importStrand(t, writeFile(t, `PRAGMA foreign_keys = ON; BEGIN;`+tables+`UPDATE users SET boss = NULL; ANALYZE; DROP TABLE users; COMMIT`)).want(search, "1")
@@ -179,6 +180,6 @@ func TestADropChangesNoVirtualTable(t *testing.T) {
 	}
 	_, _, err := Import(background, writeFile(t, `PRAGMA foreign_keys = ON; BEGIN; CREATE VIRTUAL TABLE other USING rtree(id, low, high);
 		CREATE TABLE users(id INTEGER PRIMARY KEY, boss REFERENCES users ON DELETE CASCADE); INSERT INTO users VALUES(1, NULL), (2, 1); INSERT INTO other VALUES(1, 2, 3);
-		CREATE TRIGGER gone AFTER DELETE ON users BEGIN DELETE FROM other; END; DROP TABLE users; COMMIT`), TempSpace{Dir: t.TempDir()})
+		CREATE TRIGGER gone AFTER DELETE ON users BEGIN DELETE FROM other; END; DROP TABLE users; COMMIT`), dbfile.TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.Rejected, "rows of other:")
 }

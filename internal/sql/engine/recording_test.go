@@ -38,7 +38,7 @@ func (s *testStrand) checkRecordOf(text string) bool {
 		s.t.Fatalf("%s\nby its footprint did %.200q (%v)\n but in fact %.200q", text, got, err, want)
 	}
 	for _, r := range slices.DeleteFunc(d.Rows, func(r RowChange) bool { return r.Old == nil }) {
-		value := r.Claim(nil)
+		value := r.Written(nil)
 		columns := value.Columns
 		if columns == nil {
 			columns = []string{"any column"}

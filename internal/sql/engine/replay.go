@@ -136,7 +136,7 @@ func (c *conn) runSteps(r *programs.Reader) error {
 			return errAbandoned()
 		case c.watchdog.Err() != nil:
 			return c.watchdog.Err()
-		case c.restoring && string(s.SQL) == runParts:
+		case c.restoring && string(s.SQL) == RunParts:
 			err = c.runRestoreParts(s)
 		case s.Open:
 			err = c.runOneShot(s)

@@ -1,37 +1,22 @@
-package engine
+package engine_test
 
 import (
+	"context"
 	"errors"
-	"testing"
 
-	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
-	"github.com/strandline/strandline/internal/sql/caps"
-	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/restore"
 )
 
-func TestARestoreNeedsAnAdminAndTheStateThatItWasPreparedOn(t *testing.T) {
-	pool := NewPool("")
-	defer pool.Close()
-	w, err := pool.NewWriter(pages.Empty{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer w.Close()
-	err = withFile(t.Context(), t.TempDir()+"/empty", "rwc", func(f *plainFile) error {
-		program, err := (&restore{file: f}).patch(5)
-		run := func(can string, position uint64) error {
-			return w.Run(programs.Env{Caps: caps.MustParse(can), Position: position}, program, Budget{}).Err
+func init() {
+	engine.PlanRestore = func(path, tmp string, current pages.Source) ([]byte, error) {
+		file, err := restore.Open(context.Background(), path, dbfile.TempSpace{Dir: tmp})
+		if err != nil {
+			return nil, err
 		}
-		if err := run("write,schema", 5); !errors.Is(err, failure.Forbidden) {
-			t.Error("without admin:", err)
-		}
-		if err := run("admin", 6); !IsOvertaken(err) {
-			t.Error("after another commit:", err)
-		}
-		return errors.Join(err, run("admin", 5))
-	})
-	if err != nil {
-		t.Fatal(err)
+		program, err := file.Program(context.Background(), current, 0)
+		return program, errors.Join(err, file.Close())
 	}
 }

@@ -11,29 +11,33 @@ import (
 	"strings"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
 // A restore whose steps don't fit one program sends the rest ahead, in parts. Each is a program of its own, which the leader
 // only keeps in a file. The restore's last step names them by their digests, and runs them as an [Overhaul].
 
+// BeginPart is a part's first step, and RunParts the restore's last. No SQLite could run either.
 const (
-	// beginPart is a part's first step, and runParts the restore's last. No SQLite could run either.
-	beginPart, runParts = "SELECT strand_restore_part()", "SELECT strand_restore_parts(?)"
-	partBytes           = 4 << 20
-	// roomForDigests is enough for many times the largest strand.
-	roomForDigests = 1 << 20
-
-	partsLacking = "the leader lacks a part of it"
+	BeginPart = "SELECT strand_restore_part()"
+	RunParts  = "SELECT strand_restore_parts(?)"
 )
 
+const partsLacking = "the leader lacks a part of it"
+
+// LacksParts reports whether a restore was rejected with [ErrPartsLacking].
+func LacksParts(err error) bool {
+	return errors.Is(err, failure.Rejected) && strings.Contains(err.Error(), partsLacking)
+}
+
 // ErrPartsLacking follows a change of leader. Like [ErrOvertaken], it calls for another attempt.
-var ErrPartsLacking = failure.New(failure.Rejected, "%s: %s", overtaken, partsLacking)
+var ErrPartsLacking = failure.New(failure.Rejected, "%s: %s", Overtaken, partsLacking)
 
 // Parts is a folder of them, named by their digests.
 type Parts struct {
 	Dir string
-	Tmp TempSpace
+	Tmp dbfile.TempSpace
 }
 
 func (p Parts) path(digest []byte) string { return filepath.Join(p.Dir, hex.EncodeToString(digest)) }
@@ -50,7 +54,8 @@ func (p Parts) Put(part []byte) ([]byte, error) {
 	return digest[:], nil
 }
 
-func (p Parts) get(digest []byte) ([]byte, error) {
+// Get returns the part that has a digest.
+func (p Parts) Get(digest []byte) ([]byte, error) {
 	part, err := os.ReadFile(p.path(digest))
 	if sum := sha256.Sum256(part); p.Dir == "" || err != nil || !bytes.Equal(sum[:], digest) {
 		return nil, ErrPartsLacking
@@ -65,19 +70,20 @@ func IsRestorePart(program []byte) bool {
 		return false
 	}
 	step, _ := r.Next()
-	return string(step.SQL) == beginPart
+	return string(step.SQL) == BeginPart
 }
 
 // HasParts reports whether a program is a restore that needs some.
-func HasParts(program []byte) bool { return partsNamedBy(program) != nil }
+func HasParts(program []byte) bool { return PartsNamedBy(program) != nil }
 
-func partsNamedBy(program []byte) (digests []byte) {
+// PartsNamedBy returns the digests of those, end to end.
+func PartsNamedBy(program []byte) (digests []byte) {
 	var r programs.Reader
 	if r.Open(program) != nil || r.Flags&programs.FlagRestore == 0 {
 		return nil
 	}
 	for step, more := r.Next(); more; step, more = r.Next() {
-		if string(step.SQL) == runParts {
+		if string(step.SQL) == RunParts {
 			return digestsIn(step)
 		}
 	}
@@ -95,7 +101,7 @@ func digestsIn(step programs.Step) []byte {
 func (c *conn) runRestoreParts(step programs.Step) error {
 	var r programs.Reader
 	for digest := range slices.Chunk(digestsIn(step), sha256.Size) {
-		part, err := c.budget.Parts.get(digest)
+		part, err := c.budget.Parts.Get(digest)
 		if err != nil {
 			return err
 		}
@@ -117,80 +123,3 @@ func (c *conn) runRestoreParts(step programs.Step) error {
 	}
 	return nil
 }
-
-// overflow is what a restore writes once its own program is full.
-type overflow struct {
-	Parts
-	programBytes, partBytes int
-	program                 programs.StepWriter
-	digests                 []byte
-}
-
-func restoreHeader() []byte {
-	return (&programs.Header{Mode: programs.ModeOneShot, Flags: programs.FlagForeignKeysOff | programs.FlagRestore}).Append(nil)
-}
-
-// endPart begins another, if the program is full. Parts also end with each table's rows, so that another attempt has mostly the same ones.
-func (r *restore) endPart(full bool) {
-	switch o := r.overflow; {
-	case o == nil || r.err != nil || o.program.Steps == nil && !full:
-		return
-	case o.program.Steps == nil:
-		o.program = r.steps
-	case len(r.steps.Steps) < o.partBytes/64 && !full:
-		return
-	default:
-		digest, err := o.Put(r.steps.Steps)
-		o.digests, r.err = append(o.digests, digest...), err
-	}
-	r.steps = programs.StepWriter{Steps: restoreHeader()}
-	r.steps.Add(beginPart, nil)
-}
-
-// makeRoom precedes a step.
-func (r *restore) makeRoom(sql string) {
-	o := r.overflow
-	if o == nil {
-		return
-	}
-	most := o.programBytes
-	if o.program.Steps != nil {
-		most = o.partBytes
-	}
-	if len(r.steps.Steps) > most || r.steps.CheckRoom(sql, r.args, roomForDigests) != nil {
-		r.endPart(true)
-	}
-}
-
-// finish returns the program.
-func (r *restore) finish() ([]byte, error) {
-	if o := r.overflow; o != nil && o.program.Steps != nil {
-		r.endPart(true)
-		r.steps, r.overflow = o.program, nil
-		r.add(runParts, o.digests)
-	}
-	return r.steps.Steps, r.err
-}
-
-// SendParts must precede a program that [RestoreFile.Program] has returned. last is why the attempt before it failed, or nil.
-func (b *RestoreFile) SendParts(program []byte, last error, send func(part []byte) error) error {
-	if b.sent == nil || errors.Is(last, failure.Rejected) && strings.Contains(last.Error(), partsLacking) {
-		b.sent = map[string]bool{}
-	}
-	for digest := range slices.Chunk(partsNamedBy(program), sha256.Size) {
-		if b.sent[string(digest)] {
-			continue
-		}
-		part, err := b.parts().get(digest)
-		if err != nil {
-			return errors.New("a part of the restore has gone from this device's temporary files")
-		}
-		if err := send(part); err != nil {
-			return err
-		}
-		b.sent[string(digest)] = true
-	}
-	return nil
-}
-
-func (b *RestoreFile) parts() Parts { return Parts{b.dir, b.tmp} }

@@ -2,12 +2,14 @@ package engine
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
@@ -70,12 +72,13 @@ func (c *conn) storedTable(name string) (*StoredTable, error) {
 	for _, declared := range key {
 		t.Key = append(t.Key, slices.Index(t.declared, declared))
 	}
-	t.query = "SELECT " + quoteAll(t.Columns) + " FROM main." + sqlite3.QuoteIdentifier(name)
+	t.query = "SELECT " + QuoteAll(t.Columns) + " FROM main." + sqlite3.QuoteIdentifier(name)
 	t.lookUp, described.stored = t.query+match, t
 	return t, nil
 }
 
-func quoteAll(names []string) string {
+// QuoteAll lists names as SQL.
+func QuoteAll(names []string) string {
 	quoted := make([]string, len(names))
 	for i, name := range names {
 		quoted[i] = sqlite3.QuoteIdentifier(name)
@@ -239,4 +242,27 @@ func decodeRow(d *programs.Decoder, width int, old []any) []any {
 		}
 	}
 	return row
+}
+
+// Either returns the row as it was or, if it is new, as it is.
+func (r RowChange) Either() []any {
+	if r.Old != nil {
+		return r.Old
+	}
+	return r.New
+}
+
+// String names the row.
+func (r RowChange) String() string {
+	return failure.Shorten(fmt.Sprintf("the row %v of %s", r.Table.keyIn(r.Either()), r.Table.Name), 200)
+}
+
+// Changed lists the places of the columns to which the commit gave a value.
+func (r RowChange) Changed() (places []int) {
+	for i, value := range r.New {
+		if r.Old == nil || !sameValue(r.Old[i], value) {
+			places = append(places, i)
+		}
+	}
+	return places
 }

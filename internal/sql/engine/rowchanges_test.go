@@ -2,8 +2,6 @@ package engine
 
 import (
 	"testing"
-
-	"github.com/strandline/strandline/internal/sql/programs"
 )
 
 func FuzzDecodeChanges(f *testing.F) {
@@ -16,9 +14,6 @@ func FuzzDecodeChanges(f *testing.F) {
 		}
 		if again, err := DecodeChanges(appendChanges(nil, changes)); err != nil || len(again) != len(changes) {
 			t.Fatalf("%d changes came back as %d: %v", len(changes), len(again), err)
-		}
-		for _, way := range []UndoWay{RowByRow, WithKeysOff, SettingAside} {
-			_, _ = UndoProgram(programs.Undo{Position: 1, Untouched: ClaimOf(changes, nil).Append(nil)}, changes, way) // it must not panic
 		}
 	})
 }

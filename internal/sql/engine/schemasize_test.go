@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
@@ -18,7 +19,7 @@ func TestASchemaCannotOutgrowAConnection(t *testing.T) {
 	s := newStrand(t, longView(1)+longView(2))
 	wantFailure(t, s.try(admin, longView(3)+longView(4)), failure.TooLarge, "the schema's memory")
 	wantFailure(t, s.try(admin, longView(3)+longView(4)+`SAVEPOINT a; CREATE TABLE t(v); ROLLBACK TO a; RELEASE a`), failure.TooLarge, "the schema's memory")
-	_, _, err := Import(background, writeFile(t, longView(1)+longView(2)+longView(3)+longView(4)), TempSpace{Dir: t.TempDir()})
+	_, _, err := Import(background, writeFile(t, longView(1)+longView(2)+longView(3)+longView(4)), dbfile.TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.TooLarge, "the schema's memory")
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
@@ -59,12 +60,12 @@ func (s *scratchFile) grow(size int64) error {
 	if size <= s.size {
 		return nil
 	}
-	stepped := size/spillStep > s.size/spillStep
+	stepped := size/dbfile.GrowthStep > s.size/dbfile.GrowthStep
 	s.owner.scratchBytes += size - s.size
 	s.size = size
 	switch overhaul := s.owner.overhaul; {
 	case overhaul != nil && s.disk != nil && stepped: // which has the disk for its only limit
-		return overhaul.tmp.Check(spillStep)
+		return overhaul.tmp.Check(dbfile.GrowthStep)
 	case overhaul == nil && s.owner.scratchBytes > MaxTemp:
 		return programs.ErrTooLarge("the statement's temporary space", MaxTemp, "add an index, or work on fewer rows")
 	case s.disk != nil:

@@ -73,9 +73,9 @@ func (w *scriptWriter) noteCall(function string) {
 }
 
 // withholdStrand has [strandFunctions] fail in a statement that calls them outside its checks.
-func (f *plainFile) withholdStrand() (err error) {
+func (f *PlainFile) withholdStrand() (err error) {
 	for i, name := range strandFunctions {
-		err = errors.Join(err, f.db.CreateFunction(name, 0, sqlite3.INNOCUOUS, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
+		err = errors.Join(err, f.DB.CreateFunction(name, 0, sqlite3.INNOCUOUS, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
 			if f.writer.isCalled {
 				f.world.fail(ctx, failure.New(failure.SQL, "%s() has no value in a script that is imported: run this statement in the strand afterwards", name))
 				return
@@ -98,16 +98,16 @@ var errSkipsByWriter = failure.New(failure.SQL, "IGNORE could skip good rows her
 	"leave IGNORE out, or run this statement in the strand afterwards")
 
 // runAsSomeWriter runs a change of rows. If no writer could have made it, it gives the failure of the first try.
-func (f *plainFile) runAsSomeWriter(sql string) error {
-	if err := f.exec("SAVEPOINT strand_writer"); err != nil {
+func (f *PlainFile) runAsSomeWriter(sql string) error {
+	if err := f.Exec("SAVEPOINT strand_writer"); err != nil {
 		return err
 	}
 	w := &f.writer
-	t := tries{f: f, sql: sql, left: max(minTries, maxTriedBytes/len(sql)), total: f.db.TotalChanges(), rowID: f.db.LastInsertRowID()}
+	t := tries{f: f, sql: sql, left: max(minTries, maxTriedBytes/len(sql)), total: f.DB.TotalChanges(), rowID: f.DB.LastInsertRowID()}
 	t.keepsPart = w.mayKeepPart || hasWord(sql, "fail")
 	err := t.run()
 	switch {
-	case !slices.Contains(w.asked[:], true) || f.db.GetAutocommit():
+	case !slices.Contains(w.asked[:], true) || f.DB.GetAutocommit():
 	case w.maySkip || hasWord(sql, "ignore"): // another writer's try could succeed by skipping good rows
 		if w.minds && (err == nil || failsCheck(err)) {
 			err = errSkipsByWriter
@@ -120,9 +120,9 @@ func (f *plainFile) runAsSomeWriter(sql string) error {
 	if err != nil {
 		return err
 	}
-	changes := f.db.Changes()
-	if err = f.exec("RELEASE strand_writer"); f.db.Changes() != changes { // FTS5 has written out its index
-		f.world.changes, *f.world.counted = changes, countsOf(f.db)
+	changes := f.DB.Changes()
+	if err = f.Exec("RELEASE strand_writer"); f.DB.Changes() != changes { // FTS5 has written out its index
+		f.world.changes, *f.world.counted = changes, countsOf(f.DB)
 	}
 	return err
 }
@@ -134,7 +134,7 @@ func failsCheck(err error) bool {
 
 // tries runs one statement again and again, each time as if it were the first.
 type tries struct {
-	f    *plainFile
+	f    *PlainFile
 	sql  string
 	left int
 	// keepsPart says that a try may leave rows though it fails, and hasWritten that the last one may have left some.
@@ -144,19 +144,19 @@ type tries struct {
 }
 
 // rows counts what the last try changed, with its triggers.
-func (t *tries) rows() int64 { return t.f.db.TotalChanges() - t.total }
+func (t *tries) rows() int64 { return t.f.DB.TotalChanges() - t.total }
 
 func (t *tries) run() error {
 	if t.hasWritten { // only then, since in a dump a rollback has SQLite read the schema again
-		if err := t.f.exec("ROLLBACK TO strand_writer"); err != nil {
+		if err := t.f.Exec("ROLLBACK TO strand_writer"); err != nil {
 			return err
 		}
 	}
 	t.f.world.changesWas += t.rows()
-	t.total = t.f.db.TotalChanges()
-	t.f.db.SetLastInsertRowID(t.rowID)
-	err := t.f.exec(t.sql)
-	t.hasWritten = err == nil || t.keepsPart || t.f.db.GetAutocommit()
+	t.total = t.f.DB.TotalChanges()
+	t.f.DB.SetLastInsertRowID(t.rowID)
+	err := t.f.Exec(t.sql)
+	t.hasWritten = err == nil || t.keepsPart || t.f.DB.GetAutocommit()
 	return err
 }
 
@@ -165,7 +165,7 @@ func (t *tries) search(isEnough func() bool) (found bool) {
 	t.f.writer.search(0, t.sql, func() bool {
 		t.left--
 		found = isEnough()
-		return found || t.left == 0 || t.f.db.GetAutocommit()
+		return found || t.left == 0 || t.f.DB.GetAutocommit()
 	})
 	return found
 }

@@ -107,17 +107,17 @@ func (c *conn) checkIndex(s suspect, name, table string) error {
 }
 
 // checkKeysIn compares f with its copy, which has each table WITHOUT ROWID in this SQLite's order, and only one of any keys that are equal in that.
-func (f *plainFile) checkKeysIn(ctx context.Context, target string) error {
-	tables, err := f.query(`SELECT name FROM pragma_table_list t
+func (f *PlainFile) checkKeysIn(ctx context.Context, target string) error {
+	tables, err := f.Query(`SELECT name FROM pragma_table_list t
 		WHERE schema = 'main' AND wr AND EXISTS (SELECT 1 FROM pragma_index_xinfo(t.name) WHERE key AND coll = 'decimal' COLLATE NOCASE)`)
 	if len(tables) == 0 {
 		return err
 	}
-	return withFile(ctx, target, "ro", func(copied *plainFile) error {
+	return WithFile(ctx, target, "ro", func(copied *PlainFile) error {
 		for _, table := range tables {
 			count := "SELECT count(*) FROM " + sqlite3.QuoteIdentifier(text(table[0])) + " NOT INDEXED"
-			before, unread := f.query(count)
-			after, err := copied.query(count)
+			before, unread := f.Query(count)
+			after, err := copied.Query(count)
 			if err := cmp.Or(unread, err); err != nil {
 				return err
 			}

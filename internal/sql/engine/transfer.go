@@ -10,29 +10,10 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/strandline/strandline/internal/basics/failure"
-	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 )
 
-// WritePages writes all the pages of src, in order.
-func WritePages(ctx context.Context, src pages.Source, to io.Writer) error {
-	out := bufio.NewWriterSize(to, 1<<20)
-	var page pages.Page
-	for n := range src.Count() {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if err := src.Read(n, &page); err != nil {
-			return err
-		}
-		if _, err := out.Write(page[:]); err != nil {
-			return err
-		}
-	}
-	return out.Flush()
-}
-
-// ExportStream is [ExportAt] for so many bytes from [WritePages].
+// ExportStream is [ExportAt] for so many bytes from [dbfile.WritePages].
 func ExportStream(ctx context.Context, from io.Reader, size int64, mark Mark, path string) error {
 	return export(ctx, mark, path, func(file io.Writer) error {
 		_, err := io.CopyN(file, from, size)
@@ -57,17 +38,17 @@ func OpenInput(ctx context.Context, path string) (io.ReadCloser, error) {
 		err = errors.New("it is a folder")
 	case !info.Mode().IsRegular():
 		stream := bufio.NewReader(file)
-		if err = CheckStream(stream); err == nil {
+		if err = dbfile.CheckStream(stream); err == nil {
 			return struct {
 				io.Reader
 				io.Closer
 			}{stream, file}, nil
 		}
-	case !isDatabase(path):
-		return steadyFile{file, info}, nil
-	case logBeside(path) == "":
+	case !dbfile.IsDatabase(path):
+		return dbfile.Steady(file, info), nil
+	case dbfile.LogBeside(path) == "":
 		if info, err = statAtRest(ctx, file); err == nil {
-			return steadyFile{file, info}, nil
+			return dbfile.Steady(file, info), nil
 		}
 	default:
 		defer file.Close()
@@ -80,28 +61,14 @@ func OpenInput(ctx context.Context, path string) (io.ReadCloser, error) {
 	return nil, errors.Join(describeImportError(ctx, path, err), file.Close())
 }
 
-// The header's byte at versionAt is withWAL in a database in WAL mode.
-const versionAt, withWAL = 18, 2
-
-// CheckStream refuses a database in WAL mode that comes with no path, since nothing says what its log holds.
-func CheckStream(stream *bufio.Reader) error {
-	header, _ := stream.Peek(versionAt + 1) // a shorter one is a script, and the next read repeats any error
-	if len(header) > versionAt && strings.HasPrefix(string(header), sqliteMagic) && header[versionAt] == withWAL {
-		return failure.New(failure.Invalid, "a database in WAL mode can't come through a pipe, which would leave out "+
-			"the commits in its -wal file: give the file's path, or pipe a dump of it")
-	}
-	return nil
-}
-
 // statAtRest describes a database with no log at a moment when no transaction is writing to its file.
 // One that keeps its journal in memory shows only in SQLite's lock.
 func statAtRest(ctx context.Context, file *os.File) (info os.FileInfo, _ error) {
-	var version [1]byte
-	if _, err := file.ReadAt(version[:], versionAt); err != nil || version[0] == withWAL { // opening that would leave a log behind
+	if logs, err := dbfile.InWALMode(file); err != nil || logs { // opening that would leave a log behind
 		return file.Stat()
 	}
-	err := withFile(ctx, file.Name(), "ro", func(f *plainFile) (err error) {
-		if err = f.exec(`BEGIN; PRAGMA schema_version`); err == nil {
+	err := WithFile(ctx, file.Name(), "ro", func(f *PlainFile) (err error) {
+		if err = f.Exec(`BEGIN; PRAGMA schema_version`); err == nil {
 			info, err = file.Stat()
 		}
 		return err
@@ -110,60 +77,6 @@ func statAtRest(ctx context.Context, file *os.File) (info os.FileInfo, _ error) 
 		return info, err
 	}
 	return file.Stat() // the import says what else is wrong with it
-}
-
-// DatabaseBehind returns the path of the database that a shell has redirected to input, or "" if it is none or the system doesn't say.
-// Only by its path can its log and its locks be found.
-func DatabaseBehind(input io.Reader) string {
-	file, ok := input.(*os.File)
-	if !ok {
-		return ""
-	}
-	opened, err := file.Stat()
-	if err != nil || !opened.Mode().IsRegular() {
-		return ""
-	}
-	path, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", file.Fd())) // then there is nothing to find below
-	if named, err := os.Stat(path); err != nil || !os.SameFile(opened, named) || !isDatabase(path) {
-		return ""
-	}
-	return path
-}
-
-// logBeside returns the path of a database's write-ahead log or journal, or "" if it has none.
-func logBeside(path string) string {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
-	for _, suffix := range []string{"-wal", "-journal"} {
-		if _, err := os.Stat(path + suffix); err == nil {
-			return path + suffix
-		}
-	}
-	return ""
-}
-
-// steadyFile fails at its end if it has been written to since it was opened.
-type steadyFile struct {
-	file   *os.File
-	opened os.FileInfo
-}
-
-func (f steadyFile) Close() error { return f.file.Close() }
-
-func (f steadyFile) Read(p []byte) (int, error) {
-	n, err := f.file.Read(p)
-	if !errors.Is(err, io.EOF) {
-		return n, err
-	}
-	now, err := f.file.Stat()
-	if err != nil {
-		return n, err
-	}
-	if now.Size() != f.opened.Size() || !now.ModTime().Equal(f.opened.ModTime()) {
-		return n, failure.New(failure.Invalid, "import %s: it changed while it was being read; stop what writes to it", f.file.Name())
-	}
-	return n, io.EOF
 }
 
 // temporaryFile removes its folder when it is closed.
@@ -180,7 +93,7 @@ func openWholeCopy(ctx context.Context, path string) (io.ReadCloser, error) {
 	}
 	target := filepath.Join(dir, "whole")
 	var file *os.File
-	err = withFile(ctx, path, "ro", func(f *plainFile) error {
+	err = WithFile(ctx, path, "ro", func(f *PlainFile) error {
 		if err := f.checkUsable(); err != nil {
 			return err
 		}

@@ -15,8 +15,8 @@ import (
 
 func TestAnInputHasWhatItsLogHolds(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "live.db")
-	err := withFile(t.Context(), path, "rwc", func(f *plainFile) error {
-		if err := f.exec(`PRAGMA journal_mode=WAL; CREATE TABLE t(x); INSERT INTO t VALUES('only in the log')`); err != nil {
+	err := WithFile(t.Context(), path, "rwc", func(f *PlainFile) error {
+		if err := f.Exec(`PRAGMA journal_mode=WAL; CREATE TABLE t(x); INSERT INTO t VALUES('only in the log')`); err != nil {
 			return err
 		}
 		for _, suffix := range []string{"", "-wal"} { // as a crash would leave them
@@ -65,14 +65,14 @@ func TestAnExportThatIsCutShortLeavesNoFile(t *testing.T) {
 
 func TestAnInputIsNotReadInTheMiddleOfATransactionThatHasNoJournal(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "live.db")
-	must(t, withFile(t.Context(), path, "rwc", func(f *plainFile) error {
-		must(t, f.exec(`PRAGMA journal_mode=MEMORY; PRAGMA cache_size=10; CREATE TABLE t(x); BEGIN; INSERT INTO t SELECT zeroblob(1000) FROM generate_series(1, 1000)`))
+	must(t, WithFile(t.Context(), path, "rwc", func(f *PlainFile) error {
+		must(t, f.Exec(`PRAGMA journal_mode=MEMORY; PRAGMA cache_size=10; CREATE TABLE t(x); BEGIN; INSERT INTO t SELECT zeroblob(1000) FROM generate_series(1, 1000)`))
 		impatient, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 		defer cancel()
 		if input, err := OpenInput(impatient, path); err == nil {
 			t.Error("it was opened with uncommitted pages in it", input.Close())
 		}
-		must(t, f.exec(`ROLLBACK`))
+		must(t, f.Exec(`ROLLBACK`))
 		input, err := OpenInput(t.Context(), path)
 		must(t, err)
 		_, err = io.ReadAll(input)

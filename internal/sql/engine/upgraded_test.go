@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 )
 
 // redefine has a stored definition say something else than its index holds, as when a function has changed.
@@ -113,7 +114,7 @@ func TestDecimalArithmeticGivesZeroTheSignThatStoredDataHas(t *testing.T) {
 func TestImportRebuildsAnIndexUnderTheDecimalCollation(t *testing.T) {
 	script := `CREATE TABLE t(a COLLATE rtrim UNIQUE); INSERT INTO t VALUES('10'), ('9'), ('1e-2')` + redefine("rtrim", "decimal")
 	file, dump := filepath.Join(t.TempDir(), "app.db"), filepath.Join(t.TempDir(), "app.sql")
-	must(t, withFile(background, file, "rwc", func(f *plainFile) error { return f.exec(script) }))
+	must(t, WithFile(background, file, "rwc", func(f *PlainFile) error { return f.Exec(script) }))
 	must(t, os.WriteFile(dump, []byte(script), 0o600))
 	for _, path := range []string{file, dump} {
 		importStrand(t, path).want(`SELECT a FROM t ORDER BY a`, "1e-2 9 10")
@@ -138,7 +139,7 @@ func TestATriggersDeleteIsNotTakenForATablesOwnReplace(t *testing.T) {
 
 func TestImportRefusesOnlyATableThatWouldPassForAPartOfAnIndex(t *testing.T) {
 	const index = `; CREATE VIRTUAL TABLE notes USING fts5(body, tag UNINDEXED, `
-	_, _, err := Import(background, writeFile(t, `CREATE TABLE Notes_Content(body)`+index+`content = '')`), TempSpace{Dir: t.TempDir()})
+	_, _, err := Import(background, writeFile(t, `CREATE TABLE Notes_Content(body)`+index+`content = '')`), dbfile.TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.SQL, "notes_content")
 	for _, script := range []string{
 		`CREATE TABLE t(body, tag); CREATE VIEW notes_content AS SELECT rowid, * FROM t` + index + `content = notes_content)`,
@@ -150,8 +151,8 @@ func TestImportRefusesOnlyATableThatWouldPassForAPartOfAnIndex(t *testing.T) {
 
 func TestImportRebuildsAPartialIndexOnAFunctionThatHasChanged(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "app.db")
-	must(t, withFile(background, path, "rwc", func(f *plainFile) error {
-		return f.exec(`CREATE TABLE t(x); INSERT INTO t VALUES(1.2), (1.7); CREATE INDEX i ON t(x) WHERE ceil(x) > x` + redefine("ceil", "round"))
+	must(t, WithFile(background, path, "rwc", func(f *PlainFile) error {
+		return f.Exec(`CREATE TABLE t(x); INSERT INTO t VALUES(1.2), (1.7); CREATE INDEX i ON t(x) WHERE ceil(x) > x` + redefine("ceil", "round"))
 	}))
 	s := newStrand(t, "")
 	must(t, s.restoreFrom(t, path, true))

@@ -61,15 +61,15 @@ const exportedMembers = "CREATE TABLE strand_members(id TEXT PRIMARY KEY, name T
 // exportedTables are the system's tables that an export holds.
 var exportedTables = []string{"strand_members", "strand_devices", "strand_invitations", quarantineView, markTable}
 
-func (f *plainFile) isExport() (bool, error) {
-	found, err := f.query(`SELECT 1 FROM sqlite_schema WHERE instr(sql, ` + sqlite3.Quote(exportedMembers) + `) = 1`)
+func (f *PlainFile) isExport() (bool, error) {
+	found, err := f.Query(`SELECT 1 FROM sqlite_schema WHERE instr(sql, ` + sqlite3.Quote(exportedMembers) + `) = 1`)
 	return len(found) > 0, err
 }
 
 // checkUsable names every object of a file that would be lost in a strand, or fail there though it works in SQLite.
 // A strand can hold a view, trigger or foreign key that fails when it is used, so its export may too.
-func (f *plainFile) checkUsable() error {
-	objects, err := f.query(`SELECT type, name, tbl_name, sql, rootpage FROM sqlite_schema WHERE sql NOT NULL AND name NOT LIKE 'sqlite\_%' ESCAPE '\'`)
+func (f *PlainFile) checkUsable() error {
+	objects, err := f.Query(`SELECT type, name, tbl_name, sql, rootpage FROM sqlite_schema WHERE sql NOT NULL AND name NOT LIKE 'sqlite\_%' ESCAPE '\'`)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (f *plainFile) checkUsable() error {
 	if err != nil {
 		return err
 	}
-	if err := checkSchemaMemory(f.db); err != nil && !isExport {
+	if err := checkSchemaMemory(f.DB); err != nil && !isExport {
 		return err
 	}
 	isTable := func(name string) bool {
@@ -106,7 +106,7 @@ func (f *plainFile) checkUsable() error {
 		case objectType == "table":
 			found.add(objectType, name, f.tryVirtualTable(name, text(o[3])))
 		case objectType == "view": // an index is tried with its table
-			found.add(objectType, name, unlessBroken(f.compile(usesOf(f.query, objectType, name)[0])))
+			found.add(objectType, name, unlessBroken(f.compile(usesOf(f.Query, objectType, name)[0])))
 		}
 	}
 	return found.err()
@@ -161,15 +161,15 @@ func unlessBroken(err error) error {
 	return err
 }
 
-func (f *plainFile) compile(sql string) error {
-	stmt, _, err := f.db.Prepare(sql)
+func (f *PlainFile) compile(sql string) error {
+	stmt, _, err := f.DB.Prepare(sql)
 	_ = stmt.Close() // it never ran
 	return f.world.explain(err)
 }
 
 // tryTable compiles an insert, which uses the table's defaults, checks, indexes and foreign keys.
 // Of an export's table it only asks what a strand does as it creates one.
-func (f *plainFile) tryTable(name string, exported bool) error {
+func (f *PlainFile) tryTable(name string, exported bool) error {
 	if err := f.enforce(!exported, false); err != nil {
 		return err
 	}
@@ -184,10 +184,10 @@ func (f *plainFile) tryTable(name string, exported bool) error {
 }
 
 // tryTrigger compiles each kind of write to a trigger's table, and blames the trigger for an error that arises inside it.
-func (f *plainFile) tryTrigger(name, table, definition string) error {
+func (f *PlainFile) tryTrigger(name, table, definition string) error {
 	var inside string // the trigger that was last being compiled
-	writes := usesOf(f.query, "trigger", table)
-	err := errors.Join(f.enforce(false, true), f.db.SetAuthorizer(func(_ sqlite3.AuthorizerActionCode, _, _, _, inner string) sqlite3.AuthorizerReturnCode {
+	writes := usesOf(f.Query, "trigger", table)
+	err := errors.Join(f.enforce(false, true), f.DB.SetAuthorizer(func(_ sqlite3.AuthorizerActionCode, _, _, _, inner string) sqlite3.AuthorizerReturnCode {
 		if inner != "" {
 			inside = inner
 		}
@@ -214,33 +214,33 @@ func lacksPartOf(definition string, err error) bool {
 }
 
 // tryVirtualTable also runs a search, since FTS5 looks its tokenizer up only when it needs it.
-func (f *plainFile) tryVirtualTable(name, definition string) error {
-	use := usesOf(f.query, "table", name)[0]
+func (f *PlainFile) tryVirtualTable(name, definition string) error {
+	use := usesOf(f.Query, "table", name)[0]
 	if module, _ := moduleIn(definition); module == "fts5" {
-		if _, err := f.query(use + "('word') LIMIT 1"); strings.Contains(errorText(err), "tokenizer") {
+		if _, err := f.Query(use + "('word') LIMIT 1"); strings.Contains(errorText(err), "tokenizer") {
 			return err
 		}
 	}
 	return unlessBroken(f.compile(use))
 }
 
-func (f *plainFile) enforce(foreignKeys, triggers bool) error {
-	_, err := f.db.Config(sqlite3.DBCONFIG_ENABLE_FKEY, foreignKeys)
+func (f *PlainFile) enforce(foreignKeys, triggers bool) error {
+	_, err := f.DB.Config(sqlite3.DBCONFIG_ENABLE_FKEY, foreignKeys)
 	if err == nil {
-		_, err = f.db.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, triggers)
+		_, err = f.DB.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, triggers)
 	}
 	return err
 }
 
 // checkValueSizes finds a row that no query on a strand could read.
-func (f *plainFile) checkValueSizes() error {
-	tables, err := f.query(`SELECT name FROM sqlite_schema, pragma_page_count WHERE type = 'table' AND rootpage > 0 AND page_count > ` + fmt.Sprint(programs.MaxValue/4096))
+func (f *PlainFile) checkValueSizes() error {
+	tables, err := f.Query(`SELECT name FROM sqlite_schema, pragma_page_count WHERE type = 'table' AND rootpage > 0 AND page_count > ` + fmt.Sprint(programs.MaxValue/4096))
 	if err != nil {
 		return err
 	}
 	var found unusable
 	for _, table := range tables {
-		columns, err := f.query(pragmaOn("table_info", text(table[0])))
+		columns, err := f.Query(pragmaOn("table_info", text(table[0])))
 		if err != nil {
 			return err
 		}
@@ -248,7 +248,7 @@ func (f *plainFile) checkValueSizes() error {
 		for _, column := range columns {
 			tests = append(tests, fmt.Sprintf("octet_length(%s) > %d", sqlite3.QuoteIdentifier(text(column[1])), programs.MaxValue))
 		}
-		rows, err := f.query("SELECT 1 FROM " + sqlite3.QuoteIdentifier(text(table[0])) + " WHERE 1 IN (" + strings.Join(tests, ", ") + ") LIMIT 1")
+		rows, err := f.Query("SELECT 1 FROM " + sqlite3.QuoteIdentifier(text(table[0])) + " WHERE 1 IN (" + strings.Join(tests, ", ") + ") LIMIT 1")
 		if len(rows) > 0 {
 			err = programs.ErrTooLarge("one of its values", programs.MaxValue, "store it in parts")
 		}

@@ -95,3 +95,9 @@ type NamedRow struct {
 	ID          int64
 	Name, Value []byte
 }
+
+// As returns a value of a row, or the zero T if it is NULL or of another type.
+func As[T any](value any) T {
+	typed, _ := value.(T)
+	return typed
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
@@ -18,7 +19,6 @@ import (
 	"github.com/strandline/strandline/internal/replication/changelog"
 	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/replication/replica"
-	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -52,7 +52,7 @@ func (s *Strand) Archive() *changelog.Archive {
 
 // spareForArchive doesn't count the node's temporary files, or a restore could erase the history that it is made from.
 func (s *Strand) spareForArchive() int64 {
-	size, temp := int64(s.Replica.Pages().Count())*pages.Size, engine.TempSpace{Dir: s.Device.Pool.TempDir()}
+	size, temp := int64(s.Replica.Pages().Count())*pages.Size, dbfile.TempSpace{Dir: s.Device.Pool.TempDir()}
 	if _, ever := temp.Used(); !ever {
 		return s.largestSize() - size
 	}
@@ -60,7 +60,7 @@ func (s *Strand) spareForArchive() int64 {
 }
 
 func (s *Strand) spareWithoutTemp() int64 {
-	used := func() int64 { bytes, _ := engine.TempSpace{Dir: s.Device.Pool.TempDir()}.Used(); return bytes }
+	used := func() int64 { bytes, _ := dbfile.TempSpace{Dir: s.Device.Pool.TempDir()}.Used(); return bytes }
 	return s.Device.Disk.SpareWithout(used, s.Replica.UsedBytes(), s.grantedToOthers())
 }
 

@@ -13,9 +13,11 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/secretfile"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/restore"
 )
 
 // Copies are the files in which a device keeps the histories of a strand that it has had to abandon. Each is an export,
@@ -24,7 +26,7 @@ type Copies struct {
 	Dir    string
 	Strand ids.Strand
 	// Temp holds what is needed only for a comparison, where it doesn't count against the room for a kept history.
-	Temp engine.TempSpace
+	Temp dbfile.TempSpace
 }
 
 const copySuffix, reportSuffix = ".sqlite", ".sql"
@@ -57,7 +59,7 @@ func (r readable) Read(n uint32, dst *pages.Page) error {
 }
 
 func keepPages(ctx context.Context, src pages.Source, path string) error {
-	return writeWhole(path, func(out io.Writer) error { return engine.WritePages(ctx, src, out) })
+	return writeWhole(path, func(out io.Writer) error { return dbfile.WritePages(ctx, src, out) })
 }
 
 // writeWhole makes a file that only its owner can read, and that appears only once it is whole.
@@ -100,7 +102,7 @@ func (c Copies) Report(ctx context.Context, current pages.Source, position uint6
 			continue
 		}
 		if exported == "" {
-			if err := c.Temp.CheckExport(current); err != nil {
+			if err := c.Temp.Check(engine.ExportBytes(current)); err != nil {
 				return err
 			}
 			dir, err := c.Temp.NewFolder("the strand")
@@ -122,19 +124,19 @@ func (c Copies) Report(ctx context.Context, current pages.Source, position uint6
 }
 
 // writeReport lists the definitions and rows of one export that another lacks, and counts them.
-func writeReport(ctx context.Context, path, other, report, heading string, within engine.TempSpace) (rows int, _ error) {
+func writeReport(ctx context.Context, path, other, report, heading string, within dbfile.TempSpace) (rows int, _ error) {
 	const step = 1 << 20 // bytes between two looks at the room
 	err := writeWhole(report, func(out io.Writer) error {
 		fmt.Fprintln(out, "--", heading)
 		unchecked := 0
-		return engine.RowsOnlyIn(ctx, path, other, func(statement string) error {
+		return restore.RowsOnlyIn(ctx, path, other, func(statement string) error {
 			if unchecked += len(statement); unchecked > step {
 				if err := within.Check(int64(unchecked)); err != nil {
 					return err
 				}
 				unchecked = 0
 			}
-			if !strings.HasPrefix(statement, engine.Remark) {
+			if !strings.HasPrefix(statement, restore.Remark) {
 				rows++
 			}
 			_, err := fmt.Fprintln(out, statement)

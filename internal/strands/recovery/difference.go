@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/sequencer"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/link"
@@ -52,7 +53,7 @@ type Comparer struct {
 	// Level is this program's.
 	Level level.Level
 	// Temp is for the other history's pages, and Lasting has the room for the files that stay.
-	Temp, Lasting engine.TempSpace
+	Temp, Lasting dbfile.TempSpace
 
 	comparing atomic.Bool
 }
@@ -171,7 +172,7 @@ func (c *Comparer) exportReadable(ctx context.Context, state pages.Source, posit
 		return result, err
 	}
 	_ = os.Remove(path) // an earlier comparison's is out of date, and takes room
-	if err := c.Lasting.CheckExport(state); err != nil {
+	if err := c.Lasting.Check(engine.ExportBytes(state)); err != nil {
 		return result, err
 	}
 	return result, engine.ExportAt(ctx, state, mark, path)

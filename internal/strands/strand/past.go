@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/commit/sequencer"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/replication/changelog"
 	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
@@ -91,6 +92,6 @@ func (s *Strand) withPast(ctx context.Context, fn func(*localtxn.Reading, *chang
 	return fn(r, past)
 }
 
-func (s *Strand) tempSpace() engine.TempSpace {
-	return engine.TempSpace{Dir: s.local.Device.Pool.TempDir(), Room: s.local.Device.Disk.SpareForTemp}
+func (s *Strand) tempSpace() dbfile.TempSpace {
+	return dbfile.TempSpace{Dir: s.local.Device.Pool.TempDir(), Room: s.local.Device.Disk.SpareForTemp}
 }

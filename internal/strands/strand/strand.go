@@ -9,13 +9,13 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/feed"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/roles/follow"
 	"github.com/strandline/strandline/internal/roles/voting"
-	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/strands/contact"
@@ -162,7 +162,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device, dormant Dormant) (_ *stewa
 	s.histories.arbiter, s.roles.enterOwn = s.histories.newArbiter(), s.histories.enterOwn
 	s.contact.Arbiter = s.histories.arbiter
 	s.histories.comparer = &recovery.Comparer{
-		Arbiter: s.histories.arbiter, Replica: l.Replica, Level: l.Device.Level, Temp: s.tempSpace(), Lasting: engine.TempSpace{Room: l.RoomBesideArchive},
+		Arbiter: s.histories.arbiter, Replica: l.Replica, Level: l.Device.Level, Temp: s.tempSpace(), Lasting: dbfile.TempSpace{Room: l.RoomBesideArchive},
 	}
 	s.admission = &Admission{Strand: l, submitter: s.submitter, contact: s.contact, circle: s.circle, device: d}
 	s.router = &Router{

@@ -5,21 +5,21 @@ import (
 	"sync/atomic"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
-	"github.com/strandline/strandline/internal/sql/engine"
 )
 
 // spilled is pages of a forecast in a temporary file, on top of earlier ones. It never changes, since readings share it
 // with the forecasts that go on from it. Its methods take nil for none.
 type spilled struct {
-	file  *engine.Spill
+	file  *dbfile.Spill
 	below *spilled
 	users atomic.Int32
 }
 
 // spill empties changes into a file on top of below, whose use it takes over if it succeeds.
 func (m *Manager) spill(below *spilled, changes pages.Changes) (*spilled, error) {
-	space := engine.TempSpace{Dir: m.pool.TempDir(), Room: m.strand.Device.Disk.SpareForTemp}
+	space := dbfile.TempSpace{Dir: m.pool.TempDir(), Room: m.strand.Device.Disk.SpareForTemp}
 	s := &spilled{file: space.NewSpill("the queued writes' pages", pages.Empty{}, 0), below: below}
 	if err := s.file.Take(changes); err != nil {
 		_ = s.file.Close() // a file that stays is deleted at the next start

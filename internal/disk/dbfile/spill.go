@@ -1,4 +1,4 @@
-package engine
+package dbfile
 
 import (
 	"errors"
@@ -23,8 +23,8 @@ type Spill struct {
 
 const (
 	blankSlot = math.MaxUint32
-	// spillStep is how much the file grows between two looks at the room.
-	spillStep = 1 << 20
+	// GrowthStep is how much a temporary file grows between two looks at the room.
+	GrowthStep = 1 << 20
 )
 
 // NewSpill returns one that has so many pages, and changes none yet. An error calls it what.
@@ -34,6 +34,16 @@ func (t TempSpace) NewSpill(what string, base pages.Source, count uint32) *Spill
 
 // Count implements [pages.Source].
 func (s *Spill) Count() uint32 { return s.count }
+
+// Resize sets how many pages it has.
+func (s *Spill) Resize(count uint32) { s.count = count }
+
+// Revert drops any change to a page.
+func (s *Spill) Revert(n uint32) {
+	if s.Has(n) {
+		s.slots[n] = 0
+	}
+}
 
 // Has reports whether it changes a page.
 func (s *Spill) Has(n uint32) bool { return int(n) < len(s.slots) && s.slots[n] != 0 }
@@ -51,14 +61,10 @@ func (s *Spill) Read(n uint32, dst *pages.Page) (err error) {
 	return err
 }
 
-// grown returns a list that has a place for a number.
-func grown(list []uint32, number uint32) []uint32 {
-	return append(list, make([]uint32, max(int(number)+1-len(list), 0))...)
-}
-
 // Put changes a page.
 func (s *Spill) Put(n uint32, page *pages.Page) error {
-	if s.slots = grown(s.slots, n); s.slots[n] == 0 || s.slots[n] == blankSlot {
+	s.slots = append(s.slots, make([]uint32, max(int(n)+1-len(s.slots), 0))...)
+	if s.slots[n] == 0 || s.slots[n] == blankSlot {
 		if *page == *pages.Blank {
 			s.slots[n] = blankSlot
 			return nil
@@ -74,8 +80,8 @@ func (s *Spill) Put(n uint32, page *pages.Page) error {
 }
 
 func (s *Spill) makeRoom() (err error) {
-	if s.size%spillStep == 0 {
-		err = s.tmp.Check(spillStep)
+	if s.size%GrowthStep == 0 {
+		err = s.tmp.Check(GrowthStep)
 	}
 	if s.file == nil && err == nil {
 		if s.dir, err = s.tmp.NewFolder(s.what); err == nil {

@@ -1,4 +1,4 @@
-package engine
+package undo
 
 import (
 	"fmt"
@@ -9,6 +9,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
@@ -36,37 +37,37 @@ const ListReferences = `SELECT s.name, k."table", k.seq, k."from", coalesce(k."t
 	FROM sqlite_schema s, pragma_foreign_key_list(s.name) k WHERE s.type = 'table' ORDER BY s.name, k.id, k.seq`
 
 // MovedReferences returns the foreign keys for which undoing some changes hands a key over. own is their commit's footprint.
-func MovedReferences(listed [][]any, changes []RowChange, own programs.Footprint) (all []*Reference) {
+func MovedReferences(listed [][]any, changes []engine.RowChange, own programs.Footprint) (all []*Reference) {
 	const child, parent, place, from, to, generated, definition = 0, 1, 2, 3, 4, 5, 6
 	for _, row := range listed {
-		if len(all) == 0 || integer(row[place]) == 0 {
-			all = append(all, &Reference{child: text(row[child]), parent: caps.Fold(text(row[parent])), moved: map[string][]any{}})
-			all[len(all)-1].inputs = namesInGenerated(text(row[definition]))
+		if len(all) == 0 || programs.As[int64](row[place]) == 0 {
+			all = append(all, &Reference{child: programs.As[string](row[child]), parent: caps.Fold(programs.As[string](row[parent])), moved: map[string][]any{}})
+			all[len(all)-1].inputs = namesInGenerated(programs.As[string](row[definition]))
 		}
 		ref := all[len(all)-1]
-		ref.from, ref.to = append(ref.from, text(row[from])), append(ref.to, text(row[to]))
-		ref.anyRefers = ref.anyRefers || integer(row[generated]) == 1
+		ref.from, ref.to = append(ref.from, programs.As[string](row[from])), append(ref.to, programs.As[string](row[to]))
+		ref.anyRefers = ref.anyRefers || programs.As[int64](row[generated]) == 1
 	}
 	return slices.DeleteFunc(all, func(ref *Reference) bool { ref.findMoved(changes, own); return len(ref.moved) == 0 && !ref.anyMoved })
 }
 
-func (ref *Reference) findMoved(changes []RowChange, own programs.Footprint) {
+func (ref *Reference) findMoved(changes []engine.RowChange, own programs.Footprint) {
 	givenUp, taken := map[string]bool{}, map[string][]any{}
 	var mayGiveUp, mayTake, rows int
 	for _, r := range changes {
 		if caps.Fold(r.Table.Name) != ref.parent {
 			continue
 		}
-		if slices.ContainsFunc(ref.to, func(name string) bool { return r.Table.placeOf(name) < 0 }) {
-			if written := r.Claim(own).Columns; written != nil && r.New != nil && !slices.ContainsFunc(written, ref.mayChangeKey) {
+		if slices.ContainsFunc(ref.to, func(name string) bool { return placeOf(r.Table, name) < 0 }) {
+			if written := r.Written(own).Columns; written != nil && r.New != nil && !slices.ContainsFunc(written, ref.mayChangeKey) {
 				continue
 			}
 			mayGiveUp, mayTake, rows = mayGiveUp+min(len(r.Old), 1), mayTake+min(len(r.New), 1), rows+1
-			ref.anyMoved = mayGiveUp > 0 && mayTake > 0 && (rows > 1 || r.Claim(own).Columns == nil)
+			ref.anyMoved = mayGiveUp > 0 && mayTake > 0 && (rows > 1 || r.Written(own).Columns == nil)
 			continue
 		}
-		old, key := r.Table.valuesOf(ref.to, r.Old), r.Table.valuesOf(ref.to, r.New)
-		if replaced := r.Claim(own).Columns == nil; replaced || likeness(old) != likeness(key) {
+		old, key := valuesOf(r.Table, ref.to, r.Old), valuesOf(r.Table, ref.to, r.New)
+		if replaced := r.Written(own).Columns == nil; replaced || likeness(old) != likeness(key) {
 			givenUp[likeness(old)], taken[likeness(key)] = true, key
 		}
 	}
@@ -103,14 +104,14 @@ func namesInGenerated(definition string) (names []string) {
 }
 
 // placeOf returns -1 for a generated column.
-func (t *StoredTable) placeOf(name string) int {
+func placeOf(t *engine.StoredTable, name string) int {
 	return slices.IndexFunc(t.Columns, func(column string) bool { return strings.EqualFold(column, name) })
 }
 
 // valuesOf returns some of a row's values, or nil if there is no row, or any is NULL or generated.
-func (t *StoredTable) valuesOf(columns []string, row []any) (values []any) {
+func valuesOf(t *engine.StoredTable, columns []string, row []any) (values []any) {
 	for _, name := range columns {
-		place := t.placeOf(name)
+		place := placeOf(t, name)
 		if row == nil || place < 0 || row[place] == nil {
 			return nil
 		}
@@ -133,16 +134,16 @@ func likeness(key []any) string {
 }
 
 // IsMadeBy reports whether a change has its row refer to a key that is handed over, or may.
-func (ref *Reference) IsMadeBy(r RowChange) bool {
+func (ref *Reference) IsMadeBy(r engine.RowChange) bool {
 	if r.Table.Name != ref.child {
 		return false
 	}
 	if ref.anyRefers {
 		return r.New != nil
 	}
-	key := r.Table.valuesOf(ref.from, r.New)
+	key := valuesOf(r.Table, ref.from, r.New)
 	like := likeness(key)
-	return (ref.moved[like] != nil || ref.anyMoved && key != nil) && like != likeness(r.Table.valuesOf(ref.from, r.Old))
+	return (ref.moved[like] != nil || ref.anyMoved && key != nil) && like != likeness(valuesOf(r.Table, ref.from, r.Old))
 }
 
 // Counts returns queries whose results change if another row comes to refer to those keys.
@@ -159,7 +160,7 @@ func (ref *Reference) Counts() (queries []programs.Statement) {
 	for args := range slices.Chunk(keys, keysAtOnce*width) {
 		rows := strings.Repeat(",(?"+strings.Repeat(", ?", width-1)+")", len(args)/width)[1:]
 		queries = append(queries, programs.Statement{
-			SQL: "SELECT count(*) FROM main." + sqlite3.QuoteIdentifier(ref.child) + " WHERE (" + quoteAll(ref.from) + ") IN (VALUES " + rows + ")", Args: args,
+			SQL: "SELECT count(*) FROM main." + sqlite3.QuoteIdentifier(ref.child) + " WHERE (" + engine.QuoteAll(ref.from) + ") IN (VALUES " + rows + ")", Args: args,
 		})
 	}
 	return queries
@@ -167,7 +168,7 @@ func (ref *Reference) Counts() (queries []programs.Statement) {
 
 // StillGives returns a statement by which an undo is overtaken unless a query gives the value that it did.
 func StillGives(query programs.Statement, value any) programs.Statement {
-	return programs.Statement{SQL: "SELECT require((" + query.SQL + ") = ?, ?)", Args: slices.Concat(query.Args, []any{value, overtaken})}
+	return programs.Statement{SQL: "SELECT require((" + query.SQL + ") = ?, ?)", Args: slices.Concat(query.Args, []any{value, engine.Overtaken})}
 }
 
 // IsGenerated reports whether a generated column hides to which rows the key refers.

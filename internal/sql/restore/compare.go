@@ -1,4 +1,4 @@
-package engine
+package restore
 
 import (
 	"context"
@@ -16,8 +16,8 @@ import (
 // RowsOnlyIn calls each with every definition, and then table by table with an INSERT for every row, that the database at path
 // holds and the one at otherPath lacks. A row counts by its values, so one that has been updated is among them.
 func RowsOnlyIn(ctx context.Context, path, otherPath string, each func(statement string) error) error {
-	return withFile(ctx, path, "ro", func(f *plainFile) error {
-		err := f.db.CreateFunction("strand_digest", 1, sqlite3.DIRECTONLY, func(call sqlite3.Context, args ...sqlite3.Value) {
+	return withTables(ctx, path, func(f tables) error {
+		err := f.DB.CreateFunction("strand_digest", 1, sqlite3.DIRECTONLY, func(call sqlite3.Context, args ...sqlite3.Value) {
 			digest := digestRow(args[0].RawText())
 			call.ResultBlob(digest[:])
 		})
@@ -27,7 +27,7 @@ func RowsOnlyIn(ctx context.Context, path, otherPath string, each func(statement
 		if err := f.definitionsOnlyInMain(each); err != nil {
 			return err
 		}
-		tables, err := f.query(`SELECT name, type FROM pragma_table_list
+		tables, err := f.Query(`SELECT name, type FROM pragma_table_list
 			WHERE schema = 'main' AND type IN ('table', 'virtual') AND name NOT LIKE 'sqlite\_%' ESCAPE '\' ORDER BY name`)
 		for _, row := range tables {
 			table := text(row[0])
@@ -53,10 +53,10 @@ func RowsOnlyIn(ctx context.Context, path, otherPath string, each func(statement
 const Remark = "-- "
 
 func isMalformed(err error) bool {
-	return strings.Contains(errorText(err), "database disk image is malformed")
+	return says(err, "database disk image is malformed")
 }
 
-func (f *plainFile) definitionsOnlyInMain(each func(statement string) error) error {
+func (f tables) definitionsOnlyInMain(each func(statement string) error) error {
 	return f.eachRow(`SELECT sql FROM main.sqlite_schema WHERE sql NOT IN (SELECT sql FROM other.sqlite_schema WHERE sql NOT NULL)
 		AND sql NOT NULL AND name NOT LIKE 'sqlite\_%' ESCAPE '\' AND tbl_name NOT LIKE 'strand\_%' ESCAPE '\'
 		AND name NOT IN (SELECT name FROM pragma_table_list WHERE schema = 'main' AND type = 'shadow') ORDER BY rowid`,
@@ -71,7 +71,7 @@ func wholeTable(table, expression string) (string, error) {
 }
 
 // readableEnds is a [scan] of the rows before the first damaged page, and of those after the last, which are the latest.
-func (f *plainFile) readableEnds(table, expression string) (string, error) {
+func (f tables) readableEnds(table, expression string) (string, error) {
 	key, err := f.keyOf(table)
 	if err != nil {
 		return "", err
@@ -121,7 +121,7 @@ func literalsOf(columns []string) string {
 	return strings.Join(parts, " || ', ' || ")
 }
 
-func (f *plainFile) rowsOnlyInMain(table string, read scan, each func(statement string) error) error {
+func (f tables) rowsOnlyInMain(table string, read scan, each func(statement string) error) error {
 	columns, err := f.storedColumns("main", table)
 	if err != nil {
 		return err
@@ -164,50 +164,4 @@ type rowDigest [16]byte
 func digestRow(values []byte) rowDigest {
 	sum := sha256.Sum256(values)
 	return rowDigest(sum[:])
-}
-
-// eachRow is query for a result that may not fit in memory.
-func (f *plainFile) eachRow(query string, do func(*sqlite3.Stmt) error) error {
-	stmt, _, err := f.db.Prepare(query)
-	if err != nil {
-		return f.world.explain(err)
-	}
-	for err == nil && stmt.Step() {
-		err = do(stmt)
-	}
-	return errors.Join(err, f.world.explain(errors.Join(stmt.Err(), stmt.Close())))
-}
-
-// storedColumns returns the quoted names of the columns that an INSERT can set, or none if there is no such table.
-func (f *plainFile) storedColumns(schema, table string) (columns []string, err error) {
-	rows, err := f.query(fmt.Sprintf(`SELECT name FROM pragma_table_xinfo(%s, %s) WHERE hidden = 0`, sqlite3.Quote(table), sqlite3.Quote(schema)))
-	for _, row := range rows {
-		columns = append(columns, sqlite3.QuoteIdentifier(text(row[0])))
-	}
-	return columns, err
-}
-
-// keyColumn is one of those that identify a row. Its name is quoted, and its collation is a clause or empty.
-type keyColumn struct {
-	name, collation string
-	descending      bool
-}
-
-// keyOf returns those by which one of main's tables is stored, or none if its columns have taken every name of its row id.
-func (f *plainFile) keyOf(table string) (key []keyColumn, _ error) {
-	name := sqlite3.Quote(table)
-	// index_xinfo describes a table only if it is WITHOUT ROWID.
-	rows, err := f.query(`SELECT name, coll, "desc" FROM pragma_index_xinfo(` + name + `, 'main') WHERE key`)
-	for _, row := range rows {
-		key = append(key, keyColumn{sqlite3.QuoteIdentifier(text(row[0])), " COLLATE " + sqlite3.QuoteIdentifier(text(row[1])), row[2] == int64(1)})
-	}
-	if err != nil || key != nil {
-		return key, err
-	}
-	rows, err = f.query(`SELECT column1 FROM (VALUES ('rowid'), ('oid'), ('_rowid_'))
-		WHERE column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(` + name + `, 'main'))`)
-	if len(rows) == 0 {
-		return nil, err
-	}
-	return []keyColumn{{name: text(rows[0][0])}}, nil
 }

@@ -1,4 +1,4 @@
-package engine
+package dbfile
 
 import (
 	"path/filepath"

@@ -1,4 +1,4 @@
-package engine
+package dbfile
 
 import (
 	"errors"
@@ -14,14 +14,17 @@ import (
 func TestAnExportDeletesWhatAKilledOneLeftAndSparesOneThatRuns(t *testing.T) {
 	dir, killed := t.TempDir(), t.TempDir()
 	full := func(io.Writer) error { return syscall.ENOSPC }
-	err := export(t.Context(), Mark{}, filepath.Join(dir, "monday.db"), func(file io.Writer) error {
+	export := func(path string, fill func(io.Writer) error) error {
+		return Replacement{Verb: "export", Magic: Magic, Fill: fill}.At(t.Context(), path)
+	}
+	err := export(filepath.Join(dir, "monday.db"), func(file io.Writer) error {
 		if _, err := file.Write(make([]byte, 4096)); err != nil {
 			return err
 		}
 		if err := os.CopyFS(killed, os.DirFS(dir)); err != nil { // as a kill would leave it
 			return err
 		}
-		_ = export(t.Context(), Mark{}, filepath.Join(dir, "other.db"), full)
+		_ = export(filepath.Join(dir, "other.db"), full)
 		if left, _ := os.ReadDir(dir); len(left) != 1 {
 			t.Error("beside a running export there is", left)
 		}
@@ -30,7 +33,7 @@ func TestAnExportDeletesWhatAKilledOneLeftAndSparesOneThatRuns(t *testing.T) {
 	if !errors.Is(err, failure.DiskFull) {
 		t.Error("a full disk gave", err)
 	}
-	_ = export(t.Context(), Mark{}, filepath.Join(killed, "tuesday.db"), full)
+	_ = export(filepath.Join(killed, "tuesday.db"), full)
 	for _, folder := range []string{dir, killed} {
 		if left, _ := os.ReadDir(folder); len(left) > 0 {
 			t.Error("there is still", left)

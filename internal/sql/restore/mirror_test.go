@@ -1,4 +1,4 @@
-package engine
+package restore
 
 import (
 	"fmt"
@@ -6,33 +6,29 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
 // restoring is a database, and an export of how it began.
 type restoring struct {
-	*testing.T
-	writer *Writer
-	file   *RestoreFile
-	began  string
+	*testStrand
+	file  *File
+	began string
 }
 
 func newRestoring(t *testing.T, rows int) *restoring {
-	pool := NewPool("")
-	t.Cleanup(pool.Close)
-	w, err := pool.NewWriter(pages.Empty{})
-	must(t, err)
-	t.Cleanup(w.Close)
-	r, path := &restoring{T: t, writer: w}, filepath.Join(t.TempDir(), "export")
+	r, path := &restoring{testStrand: newStrand(t, "")}, filepath.Join(t.TempDir(), "export")
 	r.change(`CREATE TABLE a(id INTEGER PRIMARY KEY, x); CREATE TABLE b(id INTEGER PRIMARY KEY, x); CREATE TABLE photos(x);
 		CREATE TABLE keyed(id PRIMARY KEY, x) WITHOUT ROWID;
 		INSERT INTO a SELECT 3 * value, printf('%%.900c', 'a') FROM generate_series(1, %d);
 		INSERT INTO photos SELECT zeroblob(10000) FROM generate_series(1, 5); INSERT INTO keyed SELECT id, zeroblob(3000) FROM a LIMIT 8`, rows)
-	must(t, Export(t.Context(), &w.batch, path))
-	r.change("CREATE TABLE strand_members(id)")
-	r.file, err = OpenRestoreFile(t.Context(), path, TempSpace{Dir: t.TempDir()})
+	must(t, engine.Export(t.Context(), r.head, path))
+	var err error
+	r.file, err = Open(t.Context(), path, dbfile.TempSpace{Dir: t.TempDir()})
 	must(t, err)
 	t.Cleanup(func() { r.file.Close() })
 	r.began = r.rows()
@@ -41,7 +37,7 @@ func newRestoring(t *testing.T, rows int) *restoring {
 
 func (r *restoring) change(format string, args ...any) {
 	r.Helper()
-	must(r.T, r.writer.System(func(s programs.System) error { return s.Exec(fmt.Sprintf(format, args...)) }))
+	r.exec(fmt.Sprintf(format, args...))
 }
 
 func (r *restoring) rows() string {
@@ -52,7 +48,7 @@ func (r *restoring) rows() string {
 }
 
 func (r *restoring) plan() []byte {
-	program, err := r.file.program(r.Context(), &r.writer.batch, 1, false)
+	program, err := r.file.program(r.Context(), r.head, 1, false)
 	must(r.T, err)
 	return program
 }
@@ -61,7 +57,7 @@ func (r *restoring) plan() []byte {
 func (r *restoring) finish() {
 	r.Helper()
 	first, program := r.file.mirror, r.plan()
-	must(r.T, r.writer.Run(programs.Env{Caps: caps.MustParse("admin"), Position: 1}, program, Budget{}).Err)
+	must(r.T, r.writer.Run(programs.Env{Caps: caps.MustParse("admin"), Position: 1}, program, engine.Budget{}).Err)
 	if first == nil || r.file.mirror != first || r.rows() != r.began {
 		r.Error("the rows differ from the export's, or the strand was copied again")
 	}
@@ -99,10 +95,9 @@ func TestARestoreFindsALeafThatHasPassedUnchangedToAnotherTable(t *testing.T) {
 	swap(func(table string) *pages.Page {
 		root, err := r.writer.Query("SELECT rootpage FROM sqlite_schema WHERE name = ?", table)
 		must(t, err)
-		return r.writer.batch.Changes.Pages[uint32(integer(root[0][0]))-1]
+		return r.head.Changes.Pages[uint32(integer(root[0][0]))-1]
 	})
-	r.writer.conn.close()
-	r.writer.conn = nil
+	r.testStrand = openStrand(t, r.head.Changes) // which has none of them cached
 	r.finish()
 }
 
@@ -112,8 +107,8 @@ func TestARestoresSecondAttemptComparesOnlyRowsThatMayDiffer(t *testing.T) {
 	r.plan()
 	r.change("UPDATE a SET x = 1 WHERE id = 900")
 	// A comparison of any other row would find this, and put it in the strand.
-	must(t, withFile(t.Context(), r.file.wanted(), "rw", func(f *plainFile) error {
-		return f.exec("UPDATE a SET x = 2 WHERE id != 300 AND id NOT BETWEEN 850 AND 950; UPDATE keyed SET x = 2; DELETE FROM photos")
+	must(t, engine.WithFile(t.Context(), r.file.wanted(), "rw", func(f *engine.PlainFile) error {
+		return f.Exec("UPDATE a SET x = 2 WHERE id != 300 AND id NOT BETWEEN 850 AND 950; UPDATE keyed SET x = 2; DELETE FROM photos")
 	}))
 	r.finish()
 }

@@ -1,4 +1,4 @@
-package engine
+package restore
 
 import (
 	"bytes"
@@ -10,12 +10,13 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/sql/engine"
 )
 
 func TestRowsOnlyInCountsRowsByTheirExactValues(t *testing.T) {
 	build := func(script string) string {
 		path := filepath.Join(t.TempDir(), "it's.db")
-		if err := withFile(t.Context(), path, "rwc", func(f *plainFile) error { return f.exec(script) }); err != nil {
+		if err := engine.WithFile(t.Context(), path, "rwc", func(f *engine.PlainFile) error { return f.Exec(script) }); err != nil {
 			t.Fatal(err)
 		}
 		return path
@@ -98,5 +99,17 @@ func TestADamagedTableIsComparedFromBothEnds(t *testing.T) {
 		if slices.Sort(got); len(got) != 3 || !strings.Contains(got[0], "damaged") || !strings.Contains(got[1], "(0, 'a')") || !strings.Contains(got[2], "(0, 'z')") {
 			t.Errorf("%s gave %.300q", create, got)
 		}
+	}
+}
+
+func TestRowsOnlyInCopesWithLargeRows(t *testing.T) {
+	const large = `CREATE TABLE a(v); INSERT INTO a VALUES (zeroblob(12e6)), (zeroblob(12e6)), (zeroblob(12e6)), (zeroblob(12e6));`
+	var got []string
+	must(t, RowsOnlyIn(t.Context(), databaseOf(t, large+`INSERT INTO a VALUES ('lost')`), databaseOf(t, large), func(insert string) error {
+		got = append(got, insert)
+		return nil
+	}))
+	if !slices.Equal(got, []string{`INSERT INTO "a"("v") VALUES ('lost');`}) {
+		t.Errorf("got %.100q", got)
 	}
 }

@@ -1,10 +1,13 @@
-package engine
+package restore
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/strandline/strandline/internal/disk/dbfile"
+	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
@@ -18,15 +21,13 @@ func TestARestoreFindsChangedRowsByTheirKeys(t *testing.T) {
 		s := newStrand(t, `CREATE TABLE t(v, `+key+`) WITHOUT ROWID;
 			INSERT INTO t SELECT 1, column1, value FROM (VALUES('a'), ('A'), ('a ')), generate_series(1, 150)`)
 		const everything = `SELECT v, quote(a), quote(b) FROM t`
-		path, want := filepath.Join(t.TempDir(), "export.db"), show(s.query(everything))
-		must(t, Export(background, s.head, path))
+		path, want := filepath.Join(t.TempDir(), "export.db"), fmt.Sprint(s.query(everything))
+		must(t, engine.Export(background, s.head, path))
 		s.exec(`UPDATE t SET v = 0 WHERE a = 'a' COLLATE BINARY`)
 
-		b, err := OpenRestoreFile(background, path, TempSpace{Dir: t.TempDir()})
+		b, err := Open(background, path, dbfile.TempSpace{Dir: t.TempDir()})
 		must(t, err)
-		current := s.head.clone()
-		current.Changes.Count = maxRebuiltPages + 1
-		program, err := b.Program(background, current, 0)
+		program, err := b.program(background, s.head, 0, false)
 		must(t, err)
 		must(t, b.Close())
 		_, remove, _ := strings.Cut(string(program), `DELETE FROM main."t"`)
@@ -50,15 +51,13 @@ func TestARestoreFindsChangedRowsThoughTheStatisticsAreStale(t *testing.T) {
 		s := newStrand(t, `CREATE TABLE t`+table+`; INSERT INTO t VALUES(0, 0, 1); ANALYZE t;
 			INSERT INTO t SELECT value, value, 1 FROM generate_series(1, 150)`)
 		const everything = `SELECT tbl, idx, stat FROM sqlite_stat1 UNION ALL SELECT * FROM t ORDER BY 1, 2`
-		path, want := filepath.Join(t.TempDir(), "export.db"), show(s.query(everything))
-		must(t, Export(background, s.head, path))
+		path, want := filepath.Join(t.TempDir(), "export.db"), fmt.Sprint(s.query(everything))
+		must(t, engine.Export(background, s.head, path))
 		s.exec(`UPDATE t SET v = 0`)
 
-		b, err := OpenRestoreFile(background, path, TempSpace{Dir: t.TempDir()})
+		b, err := Open(background, path, dbfile.TempSpace{Dir: t.TempDir()})
 		must(t, err)
-		current := s.head.clone()
-		current.Changes.Count = maxRebuiltPages + 1
-		program, err := b.Program(background, current, 0)
+		program, err := b.program(background, s.head, 0, false)
 		must(t, err)
 		must(t, b.Close())
 
@@ -69,7 +68,7 @@ func TestARestoreFindsChangedRowsThoughTheStatisticsAreStale(t *testing.T) {
 		noArgs, err := programs.AppendArgs(nil, nil, nil)
 		must(t, err)
 		start.Add(`EXPLAIN QUERY PLAN DELETE FROM t`+strings.ReplaceAll(remove+"?)))", "?", "1"), noArgs)
-		plan := openStrand(t, s.head.clone()).submit(admin, start.Steps)
+		plan := openStrand(t, s.head.Changes).submit(admin, start.Steps)
 		if must(t, plan.Err); !strings.Contains(string(plan.Results), "SEARCH t USING") {
 			t.Errorf("in t%s, rows are deleted by: %q", table, plan.Results)
 		}
