@@ -39,6 +39,10 @@ type drillResult struct {
 	// PeakMemoryMB is the most that any machine had in use, for anyone, until the audit.
 	PeakMemoryMB int64      `json:"peak_memory_mb"`
 	Seconds      runSeconds `json:"seconds"`
+	// ElectionsPerS has each phase's, in order.
+	ElectionsPerS []map[string]float64 `json:"elections_per_s"`
+	// DiskStalls counts the times that a device's disk held up its closing or opening.
+	DiskStalls int `json:"disk_stalls"`
 	rig.Verdict
 
 	headlined bool
@@ -122,7 +126,19 @@ func costOfEach(costs map[crowd.Role]crowd.RoleCost, paymentsPerS float64) payme
 	return paymentCost{milliseconds(crowd.Storage), milliseconds(crowd.Device), milliseconds(crowd.Relay), sent, r}
 }
 
+// electionsPerS divides those that the servers won by cause.
+func (p phaseResult) electionsPerS() map[string]float64 {
+	byCause := map[string]float64{}
+	for name, rate := range p.Where[crowd.Storage].Counts {
+		if cause, is := strings.CutPrefix(name, "elections."); is {
+			byCause[cause] = rate
+		}
+	}
+	return byCause
+}
+
 func (r *drillResult) add(p phaseResult) {
+	r.ElectionsPerS = append(r.ElectionsPerS, p.electionsPerS())
 	r.Phases, r.RecoveredS = append(r.Phases, p), max(r.RecoveredS, p.RecoveredS)
 	if p.Multiple > 1 {
 		return
@@ -139,13 +155,13 @@ func (r *drillResult) audit(ctx context.Context, c *crowd.Conductor) error {
 	began := time.Now()
 	outcome, err := c.Finish(ctx)
 	r.PeakMemoryMB, r.Seconds.Audit = outcome.PeakMemoryMB(), secondsSince(began)
-	r.Levelling, r.Replicas, r.Verdict = c.Levelling, outcome.Replicas, outcome.Verdict
+	r.Levelling, r.Replicas, r.DiskStalls, r.Verdict = c.Levelling, outcome.Replicas, outcome.DiskStalls, outcome.Verdict
 	return err
 }
 
 func (p phaseResult) String() string {
-	lines := []string{fmt.Sprintf("RESULT %s: %.2f%% answered, goodput %.0f/s; p99 %.0f ms, busy %.0f, cold %.0f; recovered: %v after %.1f s; each payment %+v",
-		p.Name, 100*p.All.AnsweredShare, p.All.GoodputPerS, p.All.P99Ms, p.Busy.P99Ms, p.Cold.P99Ms, p.Recovered, p.RecoveredS, p.PerPayment)}
+	lines := []string{fmt.Sprintf("RESULT %s: %.2f%% answered, goodput %.0f/s; p99 %.0f ms, busy %.0f, cold %.0f; recovered: %v after %.1f s; each payment %+v; elections a second %v",
+		p.Name, 100*p.All.AnsweredShare, p.All.GoodputPerS, p.All.P99Ms, p.Busy.P99Ms, p.Cold.P99Ms, p.Recovered, p.RecoveredS, p.PerPayment, p.electionsPerS())}
 	for _, role := range slices.Sorted(maps.Keys(p.Where)) {
 		lines = append(lines, fmt.Sprintf("  %s: %s", role, p.Where[role]))
 	}

@@ -62,7 +62,7 @@ func (g *Group) reconfigure(config *wire.Config) {
 		g.reseated()
 	} else if leaderVoted && !g.votes(g.leader) {
 		// It was elected with its own removal in its log. It can't say that it has stepped down, since it is no longer heeded.
-		g.loseLeader()
+		g.loseLeader(Vacant)
 		g.wanted = time.Now()
 		g.lookIn(0)
 	}

@@ -15,6 +15,7 @@ import (
 // needn't wait at all and no vote is split.
 type candidacy struct {
 	former  uint64    // the leader that was lost, if any
+	lost    Cause     // and how
 	standAt time.Time // zero until the search has begun
 	// waitFrom is when standAt was set, and waitUnit the election time that it went by.
 	waitFrom time.Time
@@ -154,7 +155,7 @@ func (g *Group) takeTurn() {
 }
 
 func (g *Group) stand() {
-	g.standing, g.yielded = true, false
+	g.standing, g.yielded, g.cause = true, false, g.lost
 	g.awaitOutcome()
 	g.campaign(false)
 }
@@ -234,7 +235,7 @@ func (g *Group) vetoes(m rpc) bool {
 		g.heartbeat(m.from)
 		return true
 	case leader == m.from:
-		g.loseLeader()
+		g.loseLeader(Vacant)
 	case time.Since(g.Liveness.paths.Heard(g.device(leader))) < beat+g.Liveness.pingGap(g.device(leader)):
 		g.ping(leader) // the candidate may know that it no longer leads
 		return true

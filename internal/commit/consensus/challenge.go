@@ -71,7 +71,7 @@ func (g *Group) tookEntries(now time.Time, bytes int) {
 	g.work.Add(now, bytes)
 	g.challenge(now, 0)
 	if !now.Before(g.sparedUntil) && g.panel.Relieves(now, g.device(g.leader), &g.work) && g.mayChallenge(now) {
-		g.askForBacking(now)
+		g.askForBacking(now, Short)
 	}
 }
 
@@ -92,7 +92,7 @@ func (g *Group) challenge(now time.Time, least time.Duration) {
 		least = vitals.Severe
 	}
 	if gain := g.panel.Gain(now, g.device(g.leader)); gain > least && g.mayChallenge(now) && g.panel.MayMove(now, gain) {
-		g.askForBacking(now)
+		g.askForBacking(now, Slow)
 	}
 }
 
@@ -103,9 +103,9 @@ func (g *Group) mayChallenge(now time.Time) bool {
 	return g.mayLead(g.Seat) && g.Host.Fit()
 }
 
-func (g *Group) askForBacking(now time.Time) {
+func (g *Group) askForBacking(now time.Time, why Cause) {
 	c := g.contested(now)
-	c.tries++
+	c.tries, g.cause = c.tries+1, why
 	c.retryAt, c.openUntil = now.Add(task.Backoff(c.tries, 2*beat, lastRecall)), now.Add(overdue)
 	clear(c.backers)
 	for _, seat := range g.Config.GetSeats() {

@@ -107,7 +107,7 @@ func (c *churn) act() *churner {
 			c.side[i] = chance == 0 && c.random.IntN(2) == 0
 		}
 	case chance < 8:
-		g.loseLeader()
+		g.loseLeader(Vacant)
 		g.campaign(false)
 	case chance < 11:
 		m.hard, m.entries = m.synced.hard, slices.Clone(m.synced.entries)

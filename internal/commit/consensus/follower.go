@@ -128,7 +128,7 @@ func (g *Group) question(leader uint64, justPinged bool) {
 		return
 	}
 	if g.questions >= missedQuestions {
-		g.loseLeader()
+		g.loseLeader(Silent)
 		return
 	}
 	g.questions, g.questioned = g.questions+1, time.Now()
@@ -140,7 +140,7 @@ func (g *Group) question(leader uint64, justPinged bool) {
 // suspectLeader gives up a leader whose node is silent, but keeps its place in case that returns.
 func (g *Group) suspectLeader() {
 	leader := g.leader
-	g.loseLeader()
+	g.loseLeader(Silent)
 	g.suspect, g.suspected = leader, time.Now()
 }
 
@@ -170,11 +170,11 @@ func (g *Group) awaitsSuspect() bool {
 }
 
 // loseLeader forgets the leader, and wants another if anyone was relying on this one.
-func (g *Group) loseLeader() {
+func (g *Group) loseLeader(how Cause) {
 	if g.watching || g.commit < g.last {
 		g.wanted = time.Now()
 	}
-	g.former, g.watching, g.questions, g.suspect = g.leader, false, 0, none
+	g.former, g.lost, g.watching, g.questions, g.suspect = g.leader, how, false, 0, none
 	if g.role == asFollower {
 		g.follow(g.term, none)
 	}

@@ -104,7 +104,9 @@ const (
 
 // Tenure is an unbroken run of one leader's proposals. Once one is dropped, so are all later ones of that tenure.
 type Tenure struct {
-	Term   uint64
+	Term uint64
+	// Cause is that of the term's election, unless the group has been closed since.
+	Cause  Cause
 	serial uint64
 }
 
@@ -155,6 +157,8 @@ type Group struct {
 	// acknowledged is what this follower last told its leader that it has, unless a heartbeat has come since.
 	acknowledged Position
 
+	// cause is why it last stood.
+	cause   Cause
 	tenure  Tenure
 	leading bool
 	barrier uint64 // a tenure begins once this index is applied
@@ -224,7 +228,7 @@ func (g *Group) maybeBeginTenure() {
 		g.lookAt(g.resumeAt)
 		return
 	}
-	g.leading, g.tenure = true, Tenure{Term: g.term, serial: g.tenure.serial + 1}
+	g.leading, g.tenure = true, Tenure{Term: g.term, Cause: g.cause, serial: g.tenure.serial + 1}
 	g.changeIndex = min(g.changeIndex, g.Applied) // a later one was overwritten
 	tenure := g.tenure
 	g.later(func() { g.Host.Lead(tenure) })

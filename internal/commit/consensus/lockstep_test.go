@@ -147,7 +147,7 @@ func (l *lockstep) act() *twin {
 		g.campaign(false)
 		l.must(w.theirs.Campaign())
 	case chance < 5:
-		g.loseLeader()
+		g.loseLeader(Vacant)
 		l.must(w.theirs.ForgetLeader())
 	case chance < 6:
 		l.start(w, g.Seat, g.Applied, g.Config)

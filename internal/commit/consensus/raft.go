@@ -100,6 +100,9 @@ func (g *Group) obey(m rpc, entries []*raftpb.Entry) {
 			if g.HandedOver != nil {
 				g.HandedOver()
 			}
+			if !g.justContested() || g.contest.tries == 0 {
+				g.cause = Handover
+			}
 			g.campaign(true)
 		}
 	default:

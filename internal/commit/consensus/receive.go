@@ -39,7 +39,7 @@ func (g *Group) Receive(from ids.Device, p *wire.Peer) {
 		case p.GetPing():
 			g.pinged(from)
 		case p.GetNotLeading() && g.leader != none && from == g.device(g.leader):
-			g.loseLeader()
+			g.loseLeader(Vacant)
 			g.look()
 		case p.GetNotLeading() && g.suspect != none && from == g.device(g.suspect):
 			g.suspect = none

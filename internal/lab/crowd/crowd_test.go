@@ -2,11 +2,14 @@ package crowd
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/lab/load"
+	"github.com/strandline/strandline/internal/lab/rig"
 )
 
 func TestServersGetCoresOfTheirOwn(t *testing.T) {
@@ -57,5 +60,24 @@ func TestTheTailShowsWhatTheSlowestHaveInCommon(t *testing.T) {
 	tail := compareTail(o, load.Window{From: start, To: start.Add(time.Second)}, func(int, load.Record) bool { return true }, map[string]Trait{"first": in(0), "second": in(1)})
 	if got := fmt.Sprint(tail); got != "map[second:{1 0.02}]" {
 		t.Error(got)
+	}
+}
+
+func TestADeviceWhoseClosingStalledOpensOnceItsFolderIsFree(t *testing.T) {
+	p := &Part{Crowd: Crowd{Env: rig.Env{Dir: t.TempDir()}}}
+	closing, n := &Node{Kind: Closing, part: p}, &Node{Kind: Closing, part: p} // of the same folder
+	release, _ := closing.Hold()
+	if n.wakePatiently() == nil {
+		t.Fatal("a folder was opened twice")
+	}
+	if n.noteStall(os.ErrInvalid) || !n.noteStall(failure.New(failure.Overloaded, "the disk is not answering")) {
+		t.Fatal("a stall was not told from another error")
+	}
+	time.AfterFunc(2*tick, release)
+	if err := n.wakePatiently(); err != nil {
+		t.Fatal(err)
+	}
+	if err := n.sleep(); err != nil || p.diskStalls.Load() != 1 {
+		t.Error(p.diskStalls.Load(), "stalls were counted, and closing gave", err)
 	}
 }

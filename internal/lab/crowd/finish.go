@@ -22,14 +22,16 @@ type Outcome struct {
 	Records map[int][]load.Record
 	// Replicas counts those that were audited.
 	Replicas int
+	// DiskStalls counts the times that a disk held up a device's closing or opening.
+	DiskStalls int
 	rig.Verdict
 	samples  map[PartID][]sample
 	accounts map[PartID]account
 }
 
 type audited struct {
-	Replicas int
-	Verdict  rig.Verdict
+	Replicas, DiskStalls int
+	Verdict              rig.Verdict
 }
 
 // Finish waits for the parts' scripts to end, runs the race for the last credit, and has every replica audited.
@@ -61,6 +63,7 @@ func (c *Conductor) Finish(ctx context.Context) (o Outcome, err error) {
 	audits, err := Gather[audited](ctx, &c.Crowd, "audit", c.Layout.Parts(Storage, Device))
 	for _, a := range audits {
 		o.Replicas += a.Replicas
+		o.DiskStalls += a.DiskStalls
 		o.Add(a.Verdict)
 	}
 	return o, err
@@ -113,6 +116,7 @@ func (p *Part) finish(ctx context.Context) error {
 	if err := p.compareReplicas(ctx, &result); err != nil {
 		return err
 	}
+	result.DiskStalls = int(p.diskStalls.Load())
 	return Report(ctx, p, "audit", result)
 }
 

@@ -3,7 +3,9 @@ package crowd
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"log"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -57,6 +59,8 @@ type Node struct {
 	records kv.Memory
 	metrics *prometheus.Registry
 	wokeAt  time.Time
+	// stalled says that its disk has held up its closing or opening, and that it has not opened since.
+	stalled bool
 }
 
 // Seat is one node's place in one strand.
@@ -107,7 +111,7 @@ func (n *Node) Hold() (release func(), woke bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.holds++; n.holds == 1 {
-		n.must("open", n.wake())
+		n.must("open", n.wakePatiently())
 	}
 	return n.release, n.holds == 1
 }
@@ -116,7 +120,34 @@ func (n *Node) release() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.holds--; n.holds == 0 {
-		n.must("close", n.sleep())
+		if err := n.sleep(); !n.noteStall(err) {
+			n.must("close", err)
+		}
+	}
+}
+
+// noteStall reports whether an error says that the disk isn't answering. That is the machine's fault, so the run goes on.
+func (n *Node) noteStall(err error) bool {
+	if !errors.Is(err, strandline.ErrOverloaded) {
+		return false
+	}
+	if !n.stalled {
+		log.Printf("node %d: %v", n.Number, err)
+		n.part.diskStalls.Add(1)
+	}
+	n.stalled = true
+	return true
+}
+
+// wakePatiently outwaits a stall. A node whose closing was held up keeps its folder locked until that is over.
+func (n *Node) wakePatiently() error {
+	const longestStall = 5 * time.Minute
+	for began := time.Now(); ; time.Sleep(tick) {
+		err := n.wake()
+		if n.noteStall(err); err == nil || !n.stalled || time.Since(began) > longestStall {
+			n.stalled = false
+			return err
+		}
 	}
 }
 
@@ -132,10 +163,15 @@ func (n *Node) wake() (err error) {
 		n.Resume()
 		return nil
 	}
-	n.metrics, n.wokeAt = prometheus.NewRegistry(), time.Now()
+	if n.Node == nil { // or an earlier try has got that far
+		n.metrics, n.wokeAt = prometheus.NewRegistry(), time.Now()
+	}
 	switch {
 	case n.Kind == Closing:
-		if err = n.open(strandline.Config{RelayedOnly: !n.part.Layout.DirectDevices, Metrics: n.metrics}); err == nil && n.seat != nil {
+		if n.Node == nil {
+			err = n.open(strandline.Config{RelayedOnly: !n.part.Layout.DirectDevices, Metrics: n.metrics})
+		}
+		if err == nil && n.seat != nil {
 			_, err = n.Strand(strandName(n.seat.Index))
 		}
 	case n.seat != nil:

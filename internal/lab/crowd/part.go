@@ -46,7 +46,8 @@ type Part struct {
 	watched, counters atomic.Pointer[prometheus.Registry]
 	tally             tally
 	// scripted says that the strands are formed, and the script has begun.
-	scripted atomic.Bool
+	scripted   atomic.Bool
+	diskStalls atomic.Int64
 
 	mu      sync.Mutex
 	records map[int][]load.Record // by strand

@@ -149,6 +149,9 @@ func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
 // Lead implements [consensus.Host].
 func (v *voter) Lead(t consensus.Tenure) {
 	v.refusing.Store(false)
+	if v.ledTerm != t.Term {
+		v.Device.Metrics.Elected(t.Cause)
+	}
 	var carried *sequencer.Dormant
 	if d := v.resuming.Load(); d != nil && v.ledTerm == t.Term {
 		carried = d.sequencer

@@ -16,7 +16,7 @@ import (
 
 // Metrics counts what all the strands of a node do.
 type Metrics struct {
-	transactions             *prometheus.CounterVec
+	transactions, elections  *prometheus.CounterVec
 	wait                     prometheus.Histogram
 	Entries, Tenures, Copies prometheus.Counter
 	messages                 *prometheus.CounterVec // nil unless someone collects it
@@ -40,8 +40,11 @@ func NewMetrics(r prometheus.Registerer) *Metrics {
 			Name: "strandline_raft_entries_total", Help: "Log entries that this device applied as a storage member.",
 		}),
 		Tenures: f.NewCounter(prometheus.CounterOpts{
-			Name: "strandline_leaderships_total", Help: "Times that this device began to lead a strand.",
+			Name: "strandline_leaderships_total", Help: "Times that this device began to lead a strand, or went on leading one that it had closed as idle.",
 		}),
+		elections: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "strandline_elections_total", Help: "Elections that this device won, by why it stood.",
+		}, []string{"cause"}),
 		Copies: f.NewCounter(prometheus.CounterOpts{
 			Name: "strandline_copies_total", Help: "Times that this device began to copy a strand, or to fill a gap too long for the feed.",
 		}),
@@ -61,6 +64,9 @@ func (m *Metrics) startAtZero() {
 	m.transactions.WithLabelValues(committed)
 	for _, code := range failure.Codes() {
 		m.transactions.WithLabelValues(string(code))
+	}
+	for cause := range consensus.Causes {
+		m.elections.WithLabelValues(cause.String())
 	}
 	kinds := []string{otherKind, "ping", "append", "heartbeat", "vote"} // the last four are [consensus.Kind]'s
 	for i := range envelopeBody.Fields().Len() {
@@ -87,6 +93,9 @@ func (m *Metrics) Observe(err error, wait time.Duration) {
 	m.transactions.WithLabelValues(outcome).Inc()
 	m.wait.Observe(wait.Seconds())
 }
+
+// Elected counts an election that this device has won.
+func (m *Metrics) Elected(why consensus.Cause) { m.elections.WithLabelValues(why.String()).Inc() }
 
 // Received counts a message from another node.
 func (m *Metrics) Received(e *wire.Envelope) { m.count("received", e) }
