@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/strandline/strandline/internal/operations/handle"
 	"github.com/strandline/strandline/internal/transactions/txn"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -18,11 +19,11 @@ func (s *Strand) DropCopy(ctx context.Context) error {
 	if p.KeepsNoCopy() {
 		return s.KeepViews(ctx)
 	}
-	return changeOnDisk(ctx, p.node, false, func() error {
+	return handle.ChangeOnDisk(ctx, p.Node, false, func() error {
 		if err := p.DropCopy(ctx); err != nil {
 			return err
 		}
-		return p.node.Reopen(p.Strand)
+		return p.Node.Reopen(p.Strand)
 	})
 }
 
@@ -44,7 +45,7 @@ func acrossDrop[T any](s *Strand, run func(*txn.Manager) (T, error)) (T, error) 
 	for {
 		p := s.strand()
 		value, err := run(p.Transactions())
-		if !errors.Is(err, ErrSnapshotExpired) || !p.Transactions().Retired() || p.node.Reopen(p.Strand) != nil || s.strand().Strand == p.Strand {
+		if !errors.Is(err, ErrSnapshotExpired) || !p.Transactions().Retired() || p.Node.Reopen(p.Strand) != nil || s.strand().Strand == p.Strand {
 			return value, err
 		}
 	}
@@ -53,30 +54,20 @@ func acrossDrop[T any](s *Strand, run func(*txn.Manager) (T, error)) (T, error) 
 // FetchCopy undoes [Strand.DropCopy] or [JoinOptions.NoCopy], and needs the read capability. The copy goes on in the background: see [Strand.WaitReady].
 func (s *Strand) FetchCopy() error {
 	p := s.strand()
-	return changeOnDisk(context.Background(), p.node, p.KeepsNoCopy(), p.FetchCopy)
+	return handle.ChangeOnDisk(context.Background(), p.Node, p.KeepsNoCopy(), p.FetchCopy)
 }
 
 // roster is as of a read with the given options.
 func (s *Strand) roster(ctx context.Context, opts []Option) (*roster.Roster, error) {
-	o := gather(opts)
-	if s.readsRemotely(o) {
-		return s.strand().AskRoster(ctx, true)
-	}
-	if err := s.confirm(ctx, o); err != nil {
-		return nil, err
-	}
-	return s.strand().Roster()
+	return s.held.Roster(ctx, gather(opts).source())
 }
 
-// settings is roster for a caller that needs no other members. That is far shorter, and a confined member may have it.
+// settings is roster for a caller that needs no other members.
 func (s *Strand) settings(ctx context.Context, opts []Option) (*roster.Roster, error) {
-	if s.readsRemotely(gather(opts)) {
-		return s.strand().AskRoster(ctx, false)
-	}
-	return s.roster(ctx, opts)
+	return s.held.Settings(ctx, gather(opts).source())
 }
 
 // readsRemotely reports whether a voter answers a read with the given options.
 func (s *Strand) readsRemotely(o options) bool {
-	return o.remote || !o.stale && s.strand().KeepsNoCopy()
+	return s.held.ReadsRemotely(o.source())
 }

@@ -58,24 +58,10 @@ func (n *Node) setDraining(ctx context.Context, draining bool) (Drain, error) {
 		return Drain{}, failure.New(ErrForbidden, "each strand needs %d hosts, as does the pool itself, and without this one it has %d: its keeper must add another first",
 			pool.Replicas, len(others))
 	}
-	if _, err = n.wrap(inner, own).change(ctx, roster.Drain(draining)); err != nil {
+	if _, err = n.wrap(inner, own).held.Change(ctx, roster.Drain(draining)); err != nil {
 		return Drain{}, err
 	}
 	d.Draining = draining
 	d.Remaining, _ = inner.Host().SortGuests(p.ID) // it may have been given more until then
 	return d, nil
-}
-
-// stuckFindings leaves out the guests that have been found without a majority, which no new host would mend.
-func (n *Node) stuckFindings(found []Finding) []Finding {
-	stopped := map[string]bool{}
-	for _, f := range found {
-		stopped[f.Strand] = stopped[f.Strand] || f.stopped
-	}
-	return convert(slices.DeleteFunc(n.node().Host().StuckGuests(), func(name string) bool { return stopped[name] }), func(name string) Finding {
-		return Finding{
-			Strand: name, Severity: Warning, Summary: "The strand needs another of the pool's hosts, and none can take it.",
-			Advice: "Have the pool's keeper add a host. The others need an upgrade, are in trouble, full or draining, have barred it, or are kept out by its admin.",
-		}
-	})
 }

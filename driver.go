@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/lists"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 	"github.com/strandline/strandline/internal/transactions/txn"
 )
@@ -177,7 +178,7 @@ func hasWrite(script string) bool {
 // run returns the result of the last statement. Text without arguments may be a script.
 func (c *conn) run(ctx context.Context, text string, args []driver.NamedValue) (*Result, error) {
 	if len(args) > 0 {
-		return c.runAll(ctx, []Statement{SQL(text, convert(args, argument)...)})
+		return c.runAll(ctx, []Statement{SQL(text, lists.Map(args, argument)...)})
 	}
 	texts, err := sqltext.Split(c.session.Answer(text))
 	switch {
@@ -308,7 +309,7 @@ type connRows struct {
 func (r *connRows) Close() error { return nil }
 
 func (r *connRows) Columns() []string {
-	return convert(r.result.Columns, func(c Column) string { return c.Name })
+	return lists.Map(r.result.Columns, func(c Column) string { return c.Name })
 }
 
 func (r *connRows) ColumnTypeDatabaseTypeName(i int) string {

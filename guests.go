@@ -2,15 +2,16 @@ package strandline
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/lists"
+	"github.com/strandline/strandline/internal/operations/admin"
+	"github.com/strandline/strandline/internal/operations/handle"
 )
 
 // Guests describes what a host stores for others.
@@ -118,108 +119,11 @@ func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]E
 	for _, set := range opts {
 		set(&options)
 	}
-	inner, what := n.node(), strings.TrimSpace(what)
-	creator, err := ids.ParseDevice(what)
-	var named ids.Strand
-	var barred []string // before this call
-	bar := func() error {
-		before, err := onDisk(ctx, inner, true, func() ([]string, error) {
-			before, err := inner.Host().Barred()
-			if err != nil {
-				return nil, err
-			}
-			return before, inner.Host().Bar(creator[:], true)
-		})
-		barred = before
-		return err
-	}
-	var unbarred error
-	if err == nil { // an id comes first, since a guest chooses its own name
-		if err = bar(); options.force && errors.Is(err, ErrDiskFull) { // a full host takes no strand meanwhile
-			unbarred, err = err, nil
-		}
-	} else {
-		named, err = inner.Find(what)
-	}
-	if err != nil {
+	evicted, err := n.admin().Evict(ctx, what, options.force)
+	if evicted == nil {
 		return nil, err
 	}
-	evicted, failures := n.evictGuests(ctx, named, creator, options.force)
-	if unbarred != nil {
-		if err := bar(); err != nil && len(evicted)+len(failures) == 0 {
-			return nil, err
-		} else if err != nil {
-			return evicted, failure.Unfinished(err, "this host has deleted %d of the creator's strands, but has not barred it: %v. Repeat the eviction",
-				len(evicted), errors.Join(append(failures, err)...))
-		}
-	}
-	switch {
-	case creator.IsZero() && len(evicted)+len(failures) == 0:
-		return nil, failure.New(ErrOverloaded, "the strand is being deleted or reopened; try again")
-	case len(failures) == 0:
-		return evicted, nil
-	case creator.IsZero():
-		return nil, failures[0]
-	}
-	return evicted, partlyEvicted(evicted, failures, slices.Contains(barred, ids.Encoding.EncodeToString(creator[:])))
-}
-
-// evictGuests deletes the named strand, or those of a creator.
-func (n *Node) evictGuests(ctx context.Context, named ids.Strand, creator ids.Device, force bool) (_ []Eviction, failures []error) {
-	type outcome struct {
-		evicted []Eviction
-		err     error
-	}
-	inner, evicted := n.node(), []Eviction{}
-	var unopened []outcome
-	for _, u := range inner.Unopened() {
-		if !creator.IsZero() && u.Creator.IsZero() {
-			unopened = append(unopened, outcome{err: failure.New(ErrForbidden, "%q (%s) was not deleted: that device may have brought it, "+
-				"but it can't be opened, and this host has no record of who did", u.Name, u.ID)})
-		} else if u.ID == named || !creator.IsZero() && u.Creator == creator {
-			err := changeOnDisk(ctx, inner, false, func() error { return inner.Host().EvictUnopened(u, force) })
-			unopened = append(unopened, outcome{[]Eviction{{Strand: u.Name, ID: u.ID.String()}}, err})
-		}
-	}
-	for _, o := range slices.Concat(unopened, eachStrand(n, func(s *Strand) outcome {
-		part := s.strand().Strand
-		if !creator.IsZero() && inner.Host().MayHaveBrought(creator, part) {
-			return outcome{err: failure.New(ErrForbidden, "%q (%s) was not deleted: that device may have brought it, "+
-				"but this host has no record of who did. Evict it by its name or id", s.Name(), s.ID())}
-		}
-		if part.ID() != named && (creator.IsZero() || inner.Host().Creator(part) != creator) {
-			return outcome{}
-		}
-		told, err := onDisk(ctx, inner, false, func() (bool, error) { return inner.Host().Evict(ctx, part, force) })
-		return outcome{[]Eviction{{Strand: s.Name(), ID: s.ID(), Told: told, SavedCopy: part.Membership().GetAbandonedCopy()}}, err}
-	})) {
-		if o.err != nil {
-			failures = append(failures, o.err)
-		} else {
-			evicted = append(evicted, o.evicted...)
-		}
-	}
-	return evicted, failures
-}
-
-// partlyEvicted says all that became of a creator's strands.
-func partlyEvicted(evicted []Eviction, failures []error, wasBarred bool) error {
-	deleted := "none of its strands"
-	if len(evicted) > 0 {
-		names := make([]string, len(evicted))
-		for i, e := range evicted {
-			names[i] = strconv.Quote(e.Strand)
-		}
-		deleted = strings.Join(names, ", ")
-	}
-	// Any code but unknown_outcome says that the call has done nothing, and will do nothing.
-	cause, all := failures[0], errors.Join(failures...)
-	if i := slices.IndexFunc(failures, func(err error) bool { return !errors.Is(err, ErrForbidden) }); i >= 0 {
-		cause = failures[i]
-	} else if wasBarred && len(evicted) == 0 {
-		return failure.New(ErrForbidden, "the creator was barred already, and this host has deleted no more of its strands. %v", all)
-	}
-	return failure.Unfinished(cause, "the creator is barred, and this host has deleted %s. %v", deleted, all)
+	return lists.Map(evicted, func(e admin.Eviction) Eviction { return Eviction(e) }), err
 }
 
 // Unbar lets an evicted strand or creator use this host again, given its id.
@@ -234,7 +138,7 @@ func (n *Node) Unbar(id string) error {
 		return failure.New(ErrNotFound, "this host has barred nothing with the id %.64q", id)
 	}
 	inner := n.node()
-	return changeOnDisk(context.Background(), inner, true, func() error { return inner.Host().Bar(raw, false) })
+	return handle.ChangeOnDisk(context.Background(), inner, true, func() error { return inner.Host().Bar(raw, false) })
 }
 
 // RenewHostAddress gives the host a new address, and returns it. The old one can bring no more strands. Guests stay.
@@ -245,23 +149,11 @@ func (n *Node) RenewHostAddress() (string, error) {
 		return "", failure.New(ErrInvalid, "this node is not a host")
 	}
 	inner := n.node()
-	if err := changeOnDisk(context.Background(), inner, true, inner.Host().RenewHostAddress); err != nil {
+	if err := handle.ChangeOnDisk(context.Background(), inner, true, inner.Host().RenewHostAddress); err != nil {
 		return "", err
 	}
 	if err := inner.Host().AwaitAddressFiled(); err != nil {
 		return "", err
 	}
 	return n.HostAddress(), nil
-}
-
-// dismissalFinding is all that the doctor says of a guest that has removed this host.
-func (s *Strand) dismissalFinding() Finding {
-	saved := s.strand().Membership().GetAbandonedCopy()
-	if saved == "" {
-		return Finding{Strand: s.Name(), Severity: Healthy, Summary: "The strand has removed this host, which will delete it when it needs the room."}
-	}
-	return Finding{
-		Strand: s.Name(), Severity: Warning, Summary: "The strand has removed this host, which has saved commits that it gave up in " + saved + ".",
-		Advice: "Offer the file to the strand's admin. Then delete it, and evict the guest.",
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/lists"
 	"github.com/strandline/strandline/internal/device/node"
 )
 
@@ -47,7 +48,7 @@ func (n *Node) Health(ctx context.Context) (Health, error) {
 	unopened, network := len(inner.Unopened()), inner.Network()
 	return Health{
 		Healthy: h.Fragile+unopened == 0, Strands: h.Strands, Degraded: h.Degraded, Fragile: h.Fragile, Unopened: unopened,
-		Peers: convert(h.Fellows, func(f node.Fellow) Peer {
+		Peers: lists.Map(h.Fellows, func(f node.Fellow) Peer {
 			return Peer{Device: f.Device.String(), Strands: f.Strands, Up: !f.Absent, Level: int(network.Level(f.Device)), LastHeard: network.Heard(f.Device)}
 		}),
 	}, nil

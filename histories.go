@@ -3,11 +3,11 @@ package strandline
 import (
 	"context"
 	"crypto/ed25519"
-	"fmt"
-	"strings"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/lists"
+	"github.com/strandline/strandline/internal/operations/handle"
 	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/invite"
@@ -37,9 +37,9 @@ type History struct {
 // It returns none if no history within reach is frozen.
 func (s *Strand) Histories(ctx context.Context) ([]History, error) {
 	p := s.strand()
-	defer p.node.Disk().WatchFiles()()
-	histories, err := onDisk(ctx, p.node, true, func() ([]strand.History, error) { return p.Histories(ctx) })
-	return convert(histories, func(h strand.History) History { return History(h) }), err
+	defer p.Node.Disk().WatchFiles()()
+	histories, err := handle.OnDisk(ctx, p.Node, true, func() ([]strand.History, error) { return p.Histories(ctx) })
+	return lists.Map(histories, func(h strand.History) History { return History(h) }), err
 }
 
 // Choose is an admin's word on which of the [Strand.Histories] goes on. The other's commits are abandoned, and each device
@@ -77,8 +77,8 @@ func (s *Strand) ChooseWith(ctx context.Context, history string, o ChooseOptions
 			return err
 		}
 	}
-	defer p.node.Disk().WatchFiles()()
-	_, err = onDisk(ctx, p.node, false, func() (struct{}, error) { return struct{}{}, p.ChooseWith(ctx, by, history) })
+	defer p.Node.Disk().WatchFiles()()
+	_, err = handle.OnDisk(ctx, p.Node, false, func() (struct{}, error) { return struct{}{}, p.ChooseWith(ctx, by, history) })
 	return err
 }
 
@@ -94,14 +94,4 @@ func recoveryKeyOf(id ids.Strand, key string) (ed25519.PrivateKey, error) {
 		return nil, failure.New(ErrForbidden, "a key for all strands can't recover one: that takes an admin's key from `strandline recovery-key NAME`")
 	}
 	return k.Private(id)
-}
-
-// firstNames lists as many devices as a warning has room for.
-func firstNames(devices []string) string {
-	const maxNamed = 10
-	names := strings.Join(devices[:min(len(devices), maxNamed)], ", ")
-	if len(devices) > maxNamed {
-		names += fmt.Sprintf(" and %d more", len(devices)-maxNamed)
-	}
-	return names
 }

@@ -3,15 +3,11 @@ package strandline
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"slices"
 	"time"
 
-	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/basics/task"
-	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/basics/lists"
 	"github.com/strandline/strandline/internal/sql/caps"
-	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -67,43 +63,14 @@ func (s *Strand) Invite(ctx context.Context, o InviteOptions) (Invitation, error
 	if o.Device || o.For != "" {
 		offer.Kind = roster.NewDevice
 	}
-	s.awaitRelay(ctx)
-	l, issued, err := s.issue(ctx, offer)
+	s.admin().AwaitRelay(ctx)
+	l, issued, err := s.admin().Issue(ctx, invite.NewKey(), offer)
 	if err != nil {
 		return Invitation{}, err
 	}
 	invitation := invitationOf(issued)
 	invitation.Link = l.On(page)
 	return invitation, nil
-}
-
-// awaitRelay gives an only voter that has just started or woken a moment to reach a relay. A link that no second clock saw made
-// would end as soon as another machine led.
-func (s *Strand) awaitRelay(ctx context.Context) {
-	const patience = time.Second
-	p := s.strand()
-	if p.node.Suspended() || !slices.Equal(p.Status().Storage, []ids.Device{p.node.Device()}) {
-		return
-	}
-	connecting := func() bool {
-		relays := p.node.Network().Relays(p.ID())
-		return slices.ContainsFunc(relays, func(r link.RelayState) bool { return r.Problem == "" }) &&
-			!slices.ContainsFunc(relays, func(r link.RelayState) bool { return r.Reserved && !r.TimeLapsed || !r.Time.IsZero() })
-	}
-	for began := time.Now(); connecting() && time.Since(began) < patience && ctx.Err() == nil; {
-		task.Sleep(ctx, 10*time.Millisecond)
-	}
-}
-
-// link returns a link to the strand as it is now, which the strand knows nothing of yet.
-func (s *Strand) link(key ed25519.PrivateKey) (invite.Link, error) { return s.strand().Link(key) }
-
-func (s *Strand) issue(ctx context.Context, offer roster.Offer) (invite.Link, roster.Invitation, error) {
-	return s.issueWith(ctx, invite.NewKey(), offer)
-}
-
-func (s *Strand) issueWith(ctx context.Context, key ed25519.PrivateKey, offer roster.Offer) (invite.Link, roster.Invitation, error) {
-	return s.strand().Issue(key, offer, func(op []byte) (strand.Receipt, error) { return s.change(ctx, op) })
 }
 
 func invitationOf(v roster.Invitation) Invitation {
@@ -121,7 +88,7 @@ func (s *Strand) Invitations(ctx context.Context, opts ...Option) ([]Invitation,
 	if err != nil {
 		return nil, err
 	}
-	open := slices.DeleteFunc(convert(r.Invitations, invitationOf), func(v Invitation) bool { return !time.Now().Before(v.Expires) })
+	open := slices.DeleteFunc(lists.Map(r.Invitations, invitationOf), func(v Invitation) bool { return !time.Now().Before(v.Expires) })
 	for d := range r.Devices.All() {
 		for _, k := range d.OpenKeys() {
 			open = append(open, Invitation{ID: k.Id, Expires: roster.Never, For: d.Member, Issuer: d.Member, Replaces: d.ID.String(), Made: time.Unix(k.Made, 0).UTC()})
@@ -132,5 +99,5 @@ func (s *Strand) Invitations(ctx context.Context, opts ...Option) ([]Invitation,
 
 // Revoke cancels an unused invitation or recovery key.
 func (s *Strand) Revoke(ctx context.Context, id string) (Position, error) {
-	return positionOf(s.change(ctx, roster.Revoke(id)))
+	return positionOf(s.held.Change(ctx, roster.Revoke(id)))
 }

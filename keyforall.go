@@ -12,7 +12,9 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/lists"
 	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/operations/handle"
 	"github.com/strandline/strandline/internal/strands/poolclient"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -60,10 +62,10 @@ func (n *Node) CommitRecoveryKey(ctx context.Context, draft string) (KeyForAll, 
 		return KeyForAll{}, err
 	}
 	inner := n.node()
-	if err := changeOnDisk(ctx, inner, false, func() error { return inner.SetKeyForAll(ed25519.PublicKey(private[ed25519.SeedSize:])) }); err != nil {
+	if err := handle.ChangeOnDisk(ctx, inner, false, func() error { return inner.SetKeyForAll(ed25519.PublicKey(private[ed25519.SeedSize:])) }); err != nil {
 		return KeyForAll{}, err
 	}
-	outcomes := convert(inner.Unopened(), func(u node.Unopened) StrandOutcome { return outcomeOf(u.Name, u.ID.String(), u.Err()) })
+	outcomes := lists.Map(inner.Unopened(), func(u node.Unopened) StrandOutcome { return outcomeOf(u.Name, u.ID.String(), u.Err()) })
 	outcomes = append(outcomes, eachStrand(n, func(s *Strand) StrandOutcome {
 		p := s.strand()
 		if r, _ := p.Roster(); p.Removed() || !p.Admission().Joined() || r != nil && r.Devices.Get(inner.Device()).Host {

@@ -33,7 +33,7 @@ func (s *Strand) KeyLifetime(ctx context.Context, opts ...Option) (time.Duration
 // SetKeyLifetime has later keys last from an hour to 30 days, which is the default. It takes an admin.
 // After its life a key is spent: a write under it gets [ErrSpent], until an admin has the strand forget it.
 func (s *Strand) SetKeyLifetime(ctx context.Context, life time.Duration) (Position, error) {
-	return positionOf(s.change(ctx, roster.SetKeyLifetime(life)))
+	return positionOf(s.held.Change(ctx, roster.SetKeyLifetime(life)))
 }
 
 // ForgetKeys makes every spent [Key] free, and gives back the 27 bytes or so that each takes. It takes an admin.
@@ -67,5 +67,5 @@ func (s *Strand) changeForgetting(ctx context.Context, op []byte) (Position, err
 	if r.Level < level.Ledger {
 		return 0, failure.New(ErrUpgradeRequired, "until all its storage devices have been upgraded to level %d, the strand forgets keys by itself", level.Ledger)
 	}
-	return positionOf(s.change(ctx, op))
+	return positionOf(s.held.Change(ctx, op))
 }

@@ -3,14 +3,12 @@ package strandline
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/strands/strand"
-	"github.com/strandline/strandline/internal/transactions/txn"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -69,20 +67,6 @@ func membersOf(r *roster.Roster) []Member {
 	return members
 }
 
-// ownChangeWait is how long a change of roster waits to show in the local replica.
-const ownChangeWait = time.Second
-
-// change commits a change of roster.
-func (s *Strand) change(ctx context.Context, op []byte) (strand.Receipt, error) {
-	receipt, err := s.strand().Submit(ctx, strand.Request{Op: op})
-	if err == nil {
-		ctx, cancel := context.WithTimeout(ctx, ownChangeWait)
-		defer cancel()
-		_ = s.strand().WaitApplied(ctx, receipt.Index) // it has committed either way
-	}
-	return receipt, err
-}
-
 func positionOf(r strand.Receipt, err error) (Position, error) { return r.Position, err }
 
 // Grant replaces the capabilities of who, which is a member's name or id, a device's id, a unique prefix of an id,
@@ -96,24 +80,24 @@ func (s *Strand) Grant(ctx context.Context, who, can string) (Position, error) {
 	if err != nil {
 		return 0, err
 	}
-	return positionOf(s.change(ctx, roster.Grant(who, set)))
+	return positionOf(s.held.Change(ctx, roster.Grant(who, set)))
 }
 
 // NameDevice names the device who, or this one if who is empty. Only an admin may name another member's.
 func (s *Strand) NameDevice(ctx context.Context, who, name string) (Position, error) {
-	return positionOf(s.change(ctx, roster.NameDevice(who, name)))
+	return positionOf(s.held.Change(ctx, roster.NameDevice(who, name)))
 }
 
 // Rename gives the member who, or this device's if who is empty, another name. Its id stays.
 // Only an admin may rename another member or a confined one, or give out a former member's name.
 func (s *Strand) Rename(ctx context.Context, who, name string) (Position, error) {
-	return positionOf(s.change(ctx, roster.Rename(who, name)))
+	return positionOf(s.held.Change(ctx, roster.Rename(who, name)))
 }
 
 // EraseNames has an admin take the names of a removed member and its devices, or of one removed device, out of the live data.
 // The ids stay, as does whatever the application's own tables hold. docs/security.md says where else a name lasts.
 func (s *Strand) EraseNames(ctx context.Context, who string) (Position, error) {
-	return positionOf(s.change(ctx, roster.EraseNames(who)))
+	return positionOf(s.held.Change(ctx, roster.EraseNames(who)))
 }
 
 // nameNewDevice names this device after it has created or joined the strand, unless name is empty.
@@ -181,17 +165,7 @@ func (s *Strand) Leave(ctx context.Context) (Position, error) {
 func (s *Strand) Delete(ctx context.Context) error { return s.strand().Delete(ctx) }
 
 func (s *Strand) remove(ctx context.Context, who string, o RemoveOptions) (Removal, error) {
-	receipt, err := txn.Remove(ctx, who, !o.RevokeKeys, func(r txn.Request) (txn.Receipt, error) {
-		if r.Harmless {
-			return s.strand().Submit(ctx, r)
-		}
-		return s.change(ctx, r.Op)
-	})
-	if errors.Is(err, ErrUnknownOutcome) && ctx.Err() == nil {
-		if advice := s.strand().IrreplaceableLeader(); advice != "" {
-			err = failure.Unfinished(err, "%v. But %s", err, advice)
-		}
-	}
+	receipt, err := s.admin().Remove(ctx, who, o.RevokeKeys)
 	left := roster.LeftBy(receipt.Results)
 	return Removal{receipt.Position, left.RecoveryKeys, left.ReplacedBy}, err
 }

@@ -187,5 +187,5 @@ func (s *Strand) SetMigrationKey(ctx context.Context, key string) (Position, err
 	if err != nil {
 		return 0, err
 	}
-	return positionOf(s.change(ctx, roster.SetMigrationKey(parsed)))
+	return positionOf(s.held.Change(ctx, roster.SetMigrationKey(parsed)))
 }

@@ -12,19 +12,19 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/lists"
 	"github.com/strandline/strandline/internal/basics/memory"
-	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/device/node"
-	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/mesh"
 	"github.com/strandline/strandline/internal/network/mesh/meshmetrics"
 	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/operations/admin"
+	"github.com/strandline/strandline/internal/operations/handle"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/migration"
@@ -87,20 +87,14 @@ type HostQuota struct {
 // If it finds its own records on disk damaged, it rebuilds them. Calls under way may then fail, but its Strands stay
 // valid, and live queries and other waits carry on.
 type Node struct {
-	// imports is the folder for the temporary copies that Create makes.
-	imports string
-
-	mu        sync.Mutex
-	suspended bool // as the application wishes
-	syncing   int  // calls of SyncOnce, which keep the node awake
-	metered   bool
-
-	replacing   sync.RWMutex // taken after mu
-	inner       *node.Node
-	replaced    task.Signal
+	held        *handle.Node
 	stopMending func()
-	closed      <-chan struct{}
 }
+
+// node returns the node inside, which is another after damage has been mended.
+func (n *Node) node() *node.Node { return n.held.Inner() }
+
+func (n *Node) admin() admin.Node { return admin.Node{Node: n.held} }
 
 // Open starts a node. It doesn't wait for the network.
 func Open(c Config) (*Node, error) {
@@ -128,15 +122,12 @@ func Open(c Config) (*Node, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var mending sync.WaitGroup
-	n := &Node{inner: inner, imports: c.tempDir(), closed: ctx.Done(), stopMending: func() { cancel(); mending.Wait(); metrics.clear() }}
-	_ = os.RemoveAll(n.imports) // what a crash left there only takes up space
+	n := &Node{held: handle.Of(inner, ctx.Done()), stopMending: func() { cancel(); mending.Wait(); metrics.clear() }}
+	_ = os.RemoveAll(c.tempDir()) // what a crash left there only takes up space
 	recovery.NarrowCopies(c.Dir)
-	mending.Go(func() { n.mend(ctx, func() (*node.Node, error) { return c.reopen(metrics) }) })
+	mending.Go(func() { n.admin().KeepReplacing(ctx) })
+	mending.Go(func() { n.held.Mend(ctx, func() (*node.Node, error) { return c.reopen(metrics) }) })
 	return n, nil
-}
-
-func (n *Node) tempSpace() dbfile.TempSpace {
-	return dbfile.TempSpace{Dir: n.imports, Room: n.node().Disk().SpareForTemp}
 }
 
 func (c Config) tempDir() string { return filepath.Join(c.Dir, "imports.tmp") }
@@ -197,14 +188,11 @@ func (n *Node) Strand(name string) (*Strand, error) {
 
 // Strands lists this node's strands by name.
 func (n *Node) Strands() []*Strand {
-	inner := n.node()
-	return convert(inner.Strands(), func(s *strand.Strand) *Strand { return n.wrap(inner, s) })
+	return lists.Map(n.held.Strands(), n.face)
 }
 
 func (n *Node) wrap(inner *node.Node, s *strand.Strand) *Strand {
-	wrapped := &Strand{owner: n}
-	wrapped.part.Store(&part{s, inner})
-	return wrapped
+	return n.face(n.held.Hold(inner, s))
 }
 
 // CreateOptions adjusts [Node.Create].
@@ -257,11 +245,11 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 			return nil, err
 		}
 	}
-	created, err := onDisk(ctx, inner, true, func() (_ *strand.Strand, err error) {
+	created, err := handle.OnDisk(ctx, inner, true, func() (_ *strand.Strand, err error) {
 		options := node.CreateOptions{DefaultCaps: defaults, MigrationKey: key, MemberName: o.As}
 		if o.From != "" {
 			var cleanUp func() error
-			if options.From, cleanUp, err = engine.Import(inner.Pool().ChargingFiles(ctx, ids.Strand{}), o.From, n.tempSpace()); err != nil {
+			if options.From, cleanUp, err = engine.Import(inner.Pool().ChargingFiles(ctx, ids.Strand{}), o.From, n.held.TempSpace()); err != nil {
 				return nil, err
 			}
 			defer cleanUp() //nolint:errcheck // it only deletes a temporary copy
@@ -284,7 +272,7 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 func (s *Strand) finishCreating(ctx context.Context, name string, o CreateOptions, found poolclient.Pool) error {
 	if o.Pool != "" || len(o.Hosts) > 0 {
 		s.strand().StandIn(found.ClockLead)
-		s.awaitRelay(ctx)
+		s.admin().AwaitRelay(ctx)
 	}
 	if o.From != "" {
 		_ = s.confirm(ctx, options{}) // this only spares a first stale search the wait for the leader's check of the file's indexes
@@ -304,7 +292,7 @@ func (s *Strand) finishCreating(ctx context.Context, name string, o CreateOption
 		}
 	}
 	if o.Pool != "" {
-		if err := s.handOver(ctx, found); err != nil {
+		if err := s.admin().HandOver(ctx, found); err != nil {
 			unfinished = append(unfinished, failure.Unfinished(err, "strand %q was created, but is not yet on its pool: %v. "+
 				"Finish with `strandline hosts %[1]s pool ADDRESS`", name, err))
 		}
@@ -364,12 +352,12 @@ func (n *Node) Join(ctx context.Context, link string, o JoinOptions) (*Strand, e
 		}
 		join = inner.JoinWithoutCopy
 	}
-	joined, err := onDisk(ctx, inner, !n.hasJoined(l.Strand.String()), func() (*strand.Strand, error) { return join(ctx, l, o.As) })
+	joined, err := handle.OnDisk(ctx, inner, !n.hasJoined(l.Strand.String()), func() (*strand.Strand, error) { return join(ctx, l, o.As) })
 	if err != nil {
 		return nil, err
 	}
 	s := n.wrap(inner, joined)
-	if err := s.finishJoining(ctx, l, o); errors.Is(err, errKeyUnused) {
+	if err := s.finishJoining(ctx, l, o); errors.Is(err, admin.ErrKeyUnused) {
 		return nil, err
 	} else if err != nil {
 		return nil, failure.Unfinished(err, "this device has joined %q, but is not ready: %v. Repeat the join with the same link to carry on", s.Name(), err)
@@ -379,7 +367,7 @@ func (n *Node) Join(ctx context.Context, link string, o JoinOptions) (*Strand, e
 
 func (s *Strand) finishJoining(ctx context.Context, l invite.Link, o JoinOptions) (err error) {
 	if o.RecoveryKey != "" { // first, since it may refuse the whole call
-		err = s.removeLost(ctx, l)
+		err = s.admin().RemoveLost(ctx, l)
 	}
 	if err == nil && o.NoCopy && !s.strand().KeepsNoCopy() { // the device may have joined before, with a copy
 		err = s.DropCopy(ctx)
@@ -415,26 +403,28 @@ func (n *Node) Forget(name string) error {
 			return err
 		}
 		unopened := node.Unopened{ID: id, Name: name, Cause: err}
-		return changeOnDisk(context.Background(), inner, false, func() error { return inner.ForgetUnopened(unopened) })
+		return handle.ChangeOnDisk(context.Background(), inner, false, func() error { return inner.ForgetUnopened(unopened) })
 	}
 	if !s.Removed() && !s.Admission().Joined() {
-		return changeOnDisk(context.Background(), inner, false, func() error { return inner.ForgetUnjoined(s) })
+		return handle.ChangeOnDisk(context.Background(), inner, false, func() error { return inner.ForgetUnjoined(s) })
 	}
 	if !s.Removed() && !s.IsLostWithItsDisk() {
 		return failure.New(ErrInvalid, "this device is still a member of %q: leave the strand first", s.Name())
 	}
-	return changeOnDisk(context.Background(), inner, false, func() error { return inner.Forget(s) })
+	return handle.ChangeOnDisk(context.Background(), inner, false, func() error { return inner.Forget(s) })
 }
 
-// eachStrand visits the strands concurrently, since a visit may wait seconds for one that can't be reached.
-func eachStrand[T any](n *Node, visit func(*Strand) T) []T {
-	strands := n.Strands()
-	results := make([]T, len(strands))
-	var visits errgroup.Group
-	visits.SetLimit(256)
-	for i, s := range strands {
-		visits.Go(func() error { results[i] = visit(s); return nil })
+func (c Config) reopen(metrics *registrations) (*node.Node, error) {
+	c.Logger.Warn("reopening the node to mend its disk")
+	n, err := c.open(metrics)
+	if err != nil {
+		c.Logger.Error("the node could not be reopened, and will try again", "error", err)
 	}
-	_ = visits.Wait() // no visit fails
-	return results
+	return n, err
+}
+
+func (n *Node) face(s *handle.Strand) *Strand { return &Strand{n, s} }
+
+func eachStrand[T any](n *Node, visit func(*Strand) T) []T {
+	return handle.Each(n.held, func(s *handle.Strand) T { return visit(n.face(s)) })
 }

@@ -112,3 +112,14 @@ func (o options) readLevel() strand.Level {
 	}
 	return strand.Fresh
 }
+
+// source is for a read that runs in no transaction.
+func (o options) source() txn.Level {
+	switch {
+	case o.remote:
+		return txn.Remote
+	case o.stale:
+		return txn.Stale
+	}
+	return txn.Fresh
+}

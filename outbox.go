@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/lists"
 	"github.com/strandline/strandline/internal/commit/outbox"
+	"github.com/strandline/strandline/internal/operations/handle"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
@@ -62,7 +64,7 @@ func (s *Strand) Queue(ctx context.Context, statements []Statement, opts ...Opti
 		return "", failure.New(ErrInvalid, "the script rolls back all that it writes, so there is nothing to queue")
 	}
 	// Any other trouble with the check, such as a lack of memory, is no reason to refuse the write.
-	if err := s.strand().node.Pool().CheckSyntax(ctx, texts); errors.Is(err, ErrSQL) {
+	if err := s.strand().Node.Pool().CheckSyntax(ctx, texts); errors.Is(err, ErrSQL) {
 		return "", err
 	}
 	return s.strand().Outbox().Add(ctx, program, o.Key, o.expires)
@@ -72,7 +74,7 @@ func (s *Strand) Queue(ctx context.Context, statements []Statement, opts ...Opti
 // it is listed again as MaybeUndone, without its statements. Large arguments are [Omitted]: [Strand.OutboxEntry] has them.
 func (s *Strand) Outbox() ([]Write, error) {
 	writes, err := s.strand().Outbox().List()
-	return convert(writes, writeOf), err
+	return lists.Map(writes, writeOf), err
 }
 
 // OutboxEntry returns one write of the outbox, with all its statements and arguments.
@@ -88,8 +90,8 @@ func (s *Strand) OutboxEntry(id string) (Write, error) {
 // Changes that come faster than a long outbox can be listed are yielded together.
 func (s *Strand) WatchOutbox(ctx context.Context) iter.Seq2[[]Write, error] {
 	return func(yield func([]Write, error) bool) {
-		err := s.outlast(ctx, func(p *part) error {
-			return p.Outbox().Watch(ctx, func(writes []outbox.Write) bool { return yield(convert(writes, writeOf), nil) })
+		err := s.held.Outlast(ctx, func(p *handle.Part) error {
+			return p.Outbox().Watch(ctx, func(writes []outbox.Write) bool { return yield(lists.Map(writes, writeOf), nil) })
 		})
 		if err != nil && ctx.Err() == nil {
 			yield(nil, err)
@@ -101,7 +103,7 @@ func (s *Strand) WatchOutbox(ctx context.Context) iter.Seq2[[]Write, error] {
 // the strand then says that it committed, or sees to it that it never does.
 func (s *Strand) Await(ctx context.Context, id string) (Write, error) {
 	var w outbox.Write
-	if err := s.outlast(ctx, func(p *part) (err error) {
+	if err := s.held.Outlast(ctx, func(p *handle.Part) (err error) {
 		w, err = p.Await(ctx, id)
 		return err
 	}); err != nil {
@@ -123,7 +125,7 @@ func (s *Strand) Dismiss(id string) error {
 func writeOf(w outbox.Write) Write {
 	write := Write{
 		ID: w.ID, State: WriteState(w.State), Position: w.Position, Key: w.Key, QueuedAt: w.QueuedAt, Expires: w.Expires,
-		Statements: convert(w.Statements(), func(s programs.Statement) Statement { return Statement(s) }),
+		Statements: lists.Map(w.Statements(), func(s programs.Statement) Statement { return Statement(s) }),
 	}
 	if reason := failure.From(w.Reason); reason != nil {
 		write.Code, write.Reason, write.CommittedAt = reason.Code, reason.Message, reason.CommittedAt

@@ -12,7 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/device/placement"
-	"github.com/strandline/strandline/internal/strands/poolclient"
+	"github.com/strandline/strandline/internal/operations/handle"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/pool"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -36,7 +36,7 @@ func (n *Node) CreatePool(ctx context.Context, name string, o PoolOptions) (*Poo
 		return nil, err
 	}
 	inner := n.node()
-	return onDisk(ctx, inner, true, func() (*Pool, error) {
+	return handle.OnDisk(ctx, inner, true, func() (*Pool, error) {
 		created, err := inner.Create(ctx, name, node.CreateOptions{MemberName: "keeper", Pool: table})
 		if err != nil {
 			return nil, err
@@ -98,8 +98,8 @@ func (p *Pool) Address() (string, error) { return placement.Address(p.own.strand
 
 // Invite commits an invitation for one host, which lasts a day. Only a keeper can.
 func (p *Pool) Invite(ctx context.Context) (Invitation, error) {
-	p.own.awaitRelay(ctx)
-	l, issued, err := p.own.issue(ctx, roster.Offer{Kind: roster.NewHost, Lifetime: invite.Lifetime})
+	p.own.admin().AwaitRelay(ctx)
+	l, issued, err := p.own.admin().Issue(ctx, invite.NewKey(), roster.Offer{Kind: roster.NewHost, Lifetime: invite.Lifetime})
 	if err != nil {
 		return Invitation{}, err
 	}
@@ -120,7 +120,7 @@ func (p *Pool) Remove(ctx context.Context, host string) (Position, error) {
 	}
 	t, _ := r.Find(host) // RemoveHost refuses what is not found
 	if d := r.Devices.Get(t.Device); r.Pool.Host(d.ID) != nil && !d.Host {
-		return positionOf(p.own.change(ctx, roster.Grant(d.ID.String(), r.Members.Get(d.Member).Caps))) // a keeper stays one
+		return positionOf(p.own.held.Change(ctx, roster.Grant(d.ID.String(), r.Members.Get(d.Member).Caps))) // a keeper stays one
 	}
 	position, err := p.own.RemoveHost(ctx, host)
 	if errors.Is(err, ErrNotFound) {
@@ -211,38 +211,12 @@ func (s *Strand) SetPool(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	return s.handOver(ctx, found)
-}
-
-func (s *Strand) handOver(ctx context.Context, to poolclient.Pool) error {
-	r, err := s.roster(ctx, nil)
-	if err != nil {
-		return err
-	}
-	size, err := s.size(ctx)
-	if err != nil {
-		return err
-	}
-	if _, err := s.adoptRelays(ctx, r, to.Relays); err != nil {
-		return err
-	}
-	// A recovery has taken these hosts' votes. One that doesn't come back is replaced, but only by a host that has.
-	part, refusal := s.strand(), error(nil)
-	isIdle := func(d roster.Device) bool {
-		return r.IsPools(d.ID) && (!d.Storage || !slices.Contains(part.Voters(), d.ID))
-	}
-	for _, host := range r.Active(func(d roster.Device) bool { return isIdle(d) && to.Well(to.Host(d.ID)) }) {
-		refusal = cmp.Or(refusal, s.resumeHost(ctx, node.AddressIn(to, host.ID).String(), host))
-	}
-	if err := part.node.HandOver(ctx, part.Strand, size, to); err != nil || refusal == nil || len(part.AsGuest().Voting) > 0 {
-		return err
-	}
-	return failure.Unfinished(refusal, "the strand has been handed to the pool, but none of its hosts stores it yet: %v", refusal)
+	return s.admin().HandOver(ctx, found)
 }
 
 // LeavePool takes the choice of hosts back from the strand's pool. The present hosts stay until an admin removes them.
 func (s *Strand) LeavePool(ctx context.Context) (Position, error) {
-	return positionOf(s.change(ctx, roster.SetPool(ids.Strand{}, nil)))
+	return positionOf(s.held.Change(ctx, roster.SetPool(ids.Strand{}, nil)))
 }
 
 // PoolID is the id of the pool that chooses the strand's hosts, or empty if none does.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/lists"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/device/placement"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -28,7 +29,7 @@ func waitOf(w *wire.Waits) *HostWait {
 	if w.GetStrands() == 0 {
 		return nil
 	}
-	return &HostWait{Strands: int(w.GetStrands()), Relays: w.GetRelays(), Devices: convert(w.GetAwaited(), func(id []byte) string {
+	return &HostWait{Strands: int(w.GetStrands()), Relays: w.GetRelays(), Devices: lists.Map(w.GetAwaited(), func(id []byte) string {
 		d, _ := ids.DeviceFrom(id) // it is only shown
 		return d.String()
 	})}
@@ -61,7 +62,7 @@ func (p *Pool) Vouch(ctx context.Context) (PoolVouching, error) {
 	if err != nil {
 		return PoolVouching{}, err
 	}
-	if _, may, err := r.Authority(p.own.strand().node.Device()); err != nil || !may.Has(caps.Admin) {
+	if _, may, err := r.Authority(p.own.strand().Node.Device()); err != nil || !may.Has(caps.Admin) {
 		return PoolVouching{}, failure.New(ErrForbidden, "only a keeper of the pool can vouch for its hosts. For this device alone, run `strandline vouch`")
 	}
 	table, err := placement.Last(p.own.strand().Strand)
@@ -89,7 +90,7 @@ func (p *Pool) ask(ctx context.Context, host ids.Device, run uint64, within time
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	own := p.own.strand()
-	waits, err := own.node.AskHost(ctx, own.Strand, host, run)
+	waits, err := own.Node.AskHost(ctx, own.Strand, host, run)
 	if err != nil && ctx.Err() != nil {
 		return nil, errSilentHost
 	}

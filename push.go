@@ -14,5 +14,5 @@ func (s *Strand) SetPushAddress(ctx context.Context, url, key string) (Position,
 	if err != nil {
 		return 0, err
 	}
-	return positionOf(s.change(ctx, op))
+	return positionOf(s.held.Change(ctx, op))
 }

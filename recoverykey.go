@@ -1,17 +1,10 @@
 package strandline
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
-	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/basics/task"
-	"github.com/strandline/strandline/internal/basics/timing"
-	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -52,11 +45,11 @@ func (s *Strand) CommitRecoveryKey(ctx context.Context, draft string) (RecoveryK
 	if err != nil {
 		return RecoveryKey{}, err
 	}
-	l, _, err := s.issueWith(ctx, private, roster.Offer{Kind: roster.Recovery})
+	l, _, err := s.admin().Issue(ctx, private, roster.Offer{Kind: roster.Recovery})
 	recovers := !errors.Is(err, ErrForbidden) // only the leader knows who is an admin just now
 	if !recovers {
-		if l, err = s.link(private); err == nil {
-			_, err = s.change(ctx, roster.EnrolKey(l.Strand, s.owner.node().Device(), l.PublicKey(), false))
+		if l, err = s.strand().Link(private); err == nil {
+			_, err = s.held.Change(ctx, roster.EnrolKey(l.Strand, s.owner.node().Device(), l.PublicKey(), false))
 		}
 	}
 	if errors.Is(err, ErrUnknownOutcome) {
@@ -76,7 +69,7 @@ func (s *Strand) CommitRecoveryKey(ctx context.Context, draft string) (RecoveryK
 
 // Address says where the strand can be found, for use with a recovery key, or by a member after a recovery. It needs no network, and admits nobody.
 func (s *Strand) Address() (string, error) {
-	l, err := s.link(nil)
+	l, err := s.strand().Link(nil)
 	if err != nil {
 		return "", err
 	}
@@ -95,98 +88,4 @@ func (s *Strand) recoverWithKey(ctx context.Context, o RecoverOptions) (Recovery
 		return Recovery{}, err
 	}
 	return s.recover(ctx, private, o, nil)
-}
-
-// removeLost removes the device that made a recovery key, once this one has used the key. Repeating it does no harm,
-// even if that device has turned up and been invited back.
-func (s *Strand) removeLost(ctx context.Context, l invite.Link) error {
-	usedHere, err := s.finishReplacing(ctx, l.ID())
-	if err == nil && !usedHere { // it was a member already, so it has sent no redemption. A personal key's still removes the lost device
-		if err = s.strand().Admission().Redeem(ctx, l, "", s.strand().KeepsNoCopy()); err != nil {
-			return fmt.Errorf("the lost device may not be removed yet: %w", err)
-		}
-		usedHere, err = s.finishReplacing(ctx, l.ID())
-	}
-	switch {
-	case err != nil:
-		return fmt.Errorf("the lost device may not be removed yet: %w; the node keeps trying", err)
-	case !usedHere:
-		return errKeyUnused
-	}
-	return nil
-}
-
-var errKeyUnused = failure.New(ErrInvalid, "this device is already a member of the strand; the recovery key is still unused, and has removed no device")
-
-// finishReplacing is removeLost for the key with a link's id.
-func (s *Strand) finishReplacing(ctx context.Context, key string) (usedHere bool, err error) {
-	r, err := s.strand().AskRoster(ctx, false)
-	if err != nil {
-		return false, err
-	}
-	self := s.owner.node().Device()
-	if personal, _ := r.FindKey(invite.PersonalID(s.strand().ID(), key)); personal != nil { // its redemption has removed the lost device
-		usedHere = bytes.Equal(personal.GetUsedBy(), self[:])
-	} else if !r.IsConfined(self) {
-		if usedHere, err = s.removeLostAdmin(ctx, key); err != nil {
-			return usedHere, err
-		}
-	}
-	return usedHere, s.strand().Admission().Remember(func(m *wire.Membership) {
-		if m.GetReplacing() == key {
-			m.Replacing = ""
-		}
-	})
-}
-
-// removeLostAdmin goes by positions, since a clock may have been wrong at any of the dates.
-func (s *Strand) removeLostAdmin(ctx context.Context, key string) (usedHere bool, _ error) {
-	unfinished := s.strand().Membership().GetReplacing() == key
-	var lost string
-	var admissions int
-	result, err := s.Query(ctx, SQL(`SELECT coalesce(max(issuer_device) FILTER (WHERE id = ?), ''), count(*)
-		FROM strand_invitations WHERE device = strand_device()`, key), Remote())
-	if err == nil {
-		err = result.Scan(&lost, &admissions)
-	}
-	// A device that has been admitted again since no longer knows the position at which it used the key.
-	if err != nil || lost == "" || !unfinished && admissions != 1 {
-		return lost != "", err
-	}
-	settled, err := s.isGoneOrBack(ctx, lost)
-	if err == nil && !settled {
-		_, err = s.RemoveWith(ctx, lost, RemoveOptions{RevokeKeys: true})
-	}
-	return true, err
-}
-
-// keepReplacing finishes each join with a recovery key that its caller has not, until ctx ends.
-func (n *Node) keepReplacing(ctx context.Context) {
-	for tries := 1; task.Sleep(ctx, task.Backoff(tries, time.Second, timing.BackgroundRetry)); tries++ {
-		replaced, inner := n.replaced.Next(), n.node()
-		strands, more := inner.Replacing()
-		for _, s := range strands {
-			if key := s.Membership().GetReplacing(); s.Admission().Joined() {
-				_, _ = n.wrap(inner, s).finishReplacing(ctx, key) // the status warns until it has worked
-			}
-		}
-		if len(strands) == 0 {
-			select {
-			case <-more:
-			case <-replaced:
-			case <-ctx.Done():
-			}
-			tries = 0
-		}
-	}
-}
-
-// isGoneOrBack reports whether another device has been removed, or has joined since this one did.
-func (s *Strand) isGoneOrBack(ctx context.Context, device string) (bool, error) {
-	r, err := s.strand().AskRoster(ctx, true)
-	if err != nil {
-		return false, err
-	}
-	id, err := ids.ParseDevice(device)
-	return r.Devices.Get(id).Removed || r.Devices.Get(id).Since > r.Devices.Get(s.strand().node.Device()).Since, err
 }

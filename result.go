@@ -4,6 +4,7 @@ import (
 	"database/sql"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/lists"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/strands/strand"
 )
@@ -59,7 +60,7 @@ func newResult(raw *programs.Result, stamp Stamp) *Result {
 }
 
 func columns(raw []programs.Column) []Column {
-	return convert(raw, func(c programs.Column) Column { return Column{Name: c.Name, Type: c.DeclType} })
+	return lists.Map(raw, func(c programs.Column) Column { return Column{Name: c.Name, Type: c.DeclType} })
 }
 
 // RowsAffected is the number of rows that the statement inserted, updated or deleted.
@@ -154,7 +155,7 @@ func replyAt(stamp Stamp, receipt strand.Receipt, err error) (Reply, error) {
 	}
 	stamp.Position = receipt.Position
 	raw, err := programs.DecodeResults(receipt.Results)
-	return Reply{stamp, convert(raw, func(r programs.Result) *Result { return newResult(&r, stamp) })}, err
+	return Reply{stamp, lists.Map(raw, func(r programs.Result) *Result { return newResult(&r, stamp) })}, err
 }
 
 func lastResult(reply Reply, err error) (*Result, error) {

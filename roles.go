@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/lists"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -23,7 +24,7 @@ func (s *Strand) Roles(ctx context.Context, opts ...Option) ([]Role, error) {
 		return nil, err
 	}
 	roles := r.Roles()
-	return convert(slices.Sorted(maps.Keys(roles)), func(name string) Role { return Role{name, roles[name].String()} }), nil
+	return lists.Map(slices.Sorted(maps.Keys(roles)), func(name string) Role { return Role{name, roles[name].String()} }), nil
 }
 
 // SetRole makes a role, or replaces its capabilities. In one commit, that changes what every member with the role may do,
@@ -36,15 +37,15 @@ func (s *Strand) SetRole(ctx context.Context, role, can string) (Position, error
 	if set.IsZero() {
 		return 0, failure.New(ErrInvalid, "name the role's capabilities; the least is read")
 	}
-	return positionOf(s.change(ctx, roster.SetRole(role, set)))
+	return positionOf(s.held.Change(ctx, roster.SetRole(role, set)))
 }
 
 // DeleteRole deletes a role that no member or open invitation has.
 func (s *Strand) DeleteRole(ctx context.Context, role string) (Position, error) {
-	return positionOf(s.change(ctx, roster.SetRole(role, caps.Set{})))
+	return positionOf(s.held.Change(ctx, roster.SetRole(role, caps.Set{})))
 }
 
 // GrantRole gives a member a role, in place of its capabilities. A later [Strand.Grant] of capabilities takes it away.
 func (s *Strand) GrantRole(ctx context.Context, who, role string) (Position, error) {
-	return positionOf(s.change(ctx, roster.GrantRole(who, role)))
+	return positionOf(s.held.Change(ctx, roster.GrantRole(who, role)))
 }

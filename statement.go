@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/lists"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
@@ -41,11 +42,11 @@ func Script(text string) ([]Statement, error) {
 
 // bare makes statements that have no arguments.
 func bare(texts []string) []Statement {
-	return convert(texts, func(text string) Statement { return SQL(text) })
+	return lists.Map(texts, func(text string) Statement { return SQL(text) })
 }
 
 func textsOf(statements []Statement) []string {
-	return convert(statements, func(s Statement) string { return s.SQL })
+	return lists.Map(statements, func(s Statement) string { return s.SQL })
 }
 
 // bind checks the text, and reduces the arguments to SQLite's five types.
@@ -104,15 +105,6 @@ func oneShot(statements []Statement, o options) (program []byte, err error) {
 		return nil, err
 	}
 	return programs.OneShot(bound, programs.OneShotOptions{ForeignKeysOff: o.foreignKeysOff})
-}
-
-// convert maps a slice. The result is never nil, so that JSON shows an empty list.
-func convert[From, To any](from []From, f func(From) To) []To {
-	to := make([]To, len(from))
-	for i := range from {
-		to[i] = f(from[i])
-	}
-	return to
 }
 
 // Description says what a statement would take and give, without running it.

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/lists"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/operations/doctor"
 	"github.com/strandline/strandline/internal/replication/catchup"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/strands/strand"
@@ -124,7 +126,7 @@ const reachTime = time.Second
 
 // Status reports what the device knows now. If it hasn't heard of a leader lately, it asks first, for up to a second.
 func (s *Strand) Status(ctx context.Context) (Status, error) {
-	if !s.strand().node.Suspended() && !s.strand().Removed() {
+	if !s.strand().Node.Suspended() && !s.strand().Removed() {
 		reach, cancel := context.WithTimeout(ctx, reachTime)
 		defer cancel()
 		err := s.strand().Reach(reach)
@@ -141,47 +143,31 @@ func (s *Strand) Status(ctx context.Context) (Status, error) {
 }
 
 func (s *Strand) status() Status {
-	known, self, network := s.strand().Status(), s.strand().node.Device(), s.strand().node.Network()
+	known := doctor.ReportOn(s.held)
 	status := Status{
-		Strand: s.Name(), ID: s.ID(), Device: self.String(), Member: s.Member(), State: CatchingUp, NoCopy: s.strand().KeepsNoCopy(),
+		Strand: known.Name, ID: s.ID(), Device: known.Device.String(), Member: s.Member(), State: CatchingUp, Level: int(known.Level),
+		NoCopy: known.NoCopy, Confined: s.strand().IsConfined(), Kept: append([]string{}, known.Kept...), Deleted: known.Deleted,
 		Position: known.Position, Checksum: fmt.Sprintf("%016x", known.Checksum), Bytes: known.Bytes,
-		Storage: convert(known.Storage, ids.Device.String), Queued: known.Queued, CatchUp: progressOf(known.CatchUp),
-		Paths: map[string]Path{}, Relays: network.Relays(s.strand().ID()), Warnings: known.Warnings, Migration: migrationProgressOf(known.Overhaul),
+		Storage: lists.Map(known.Storage, ids.Device.String), Queued: known.Queued, CatchUp: progressOf(known.CatchUp),
+		Paths: map[string]Path{}, Relays: known.Relays, Warnings: known.Warnings, Migration: migrationProgressOf(known.Overhaul),
 	}
-	if status.Confined = s.strand().IsConfined(); known.Removed {
-		status.State, status.Deleted = Removed, s.strand().Deleted()
+	if known.Removed {
+		status.State = Removed
 	} else if known.Ready && known.CatchUp == nil {
 		status.State = Ready
-	}
-	kept, position, size, warnings := s.strand().Kept().Status()
-	if status.Kept, status.Warnings = append([]string{}, kept...), append(status.Warnings, warnings...); kept != nil {
-		status.Position, status.Bytes = position, size
 	}
 	if !known.Leader.IsZero() {
 		status.Leader = known.Leader.String()
 	}
 	if r, err := s.strand().Roster(); err == nil && !known.Removed {
-		_, can, _ := r.Authority(self) // none until the replica has reached this device's joining
-		status.Can = can.String()
-		status.RestoredAt = r.Restores.Latest()
+		_, can, _ := r.Authority(known.Device) // none until the replica has reached this device's joining
+		status.Can, status.RestoredAt = can.String(), r.Restores.Latest()
 		for _, restore := range r.Restores {
 			status.Restores = append(status.Restores, restoreOf(restore))
 		}
-		if !r.Devices.Get(self).Host { // whose operator can do nothing about them
-			status.Warnings = append(status.Warnings, setupWarnings(status.Strand, r)...)
-			status.Warnings = append(status.Warnings, restoreWarnings(r, time.Now())...)
-		}
 	}
-	for _, d := range known.Storage {
-		if d != self {
-			path := network.Path(d)
-			path.LastHeard = network.Heard(d)
-			status.Paths[d.String()] = path
-		}
-	}
-	status.Level = int(known.Level)
-	if !known.Removed {
-		status.Warnings = s.withUpgradeWarnings(status)
+	for d, path := range known.Paths {
+		status.Paths[d.String()] = path
 	}
 	return status
 }
@@ -209,6 +195,8 @@ func (n *Node) Status(ctx context.Context) (NodeStatus, error) {
 	}
 	return NodeStatus{
 		Device: n.Device(), HostAddress: n.HostAddress(), Warnings: warnings, Level: n.level(),
-		Relays: append([]RelayState{}, n.node().Network().Relays(ids.Strand{})...), Strands: convert(n.Strands(), (*Strand).status),
+		Relays: append([]RelayState{}, n.node().Network().Relays(ids.Strand{})...), Strands: lists.Map(n.Strands(), (*Strand).status),
 	}, ctx.Err()
 }
+
+func (n *Node) level() int { return int(n.node().Network().Level(n.node().Device())) }

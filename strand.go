@@ -4,23 +4,39 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/operations/admin"
+	"github.com/strandline/strandline/internal/operations/handle"
+	"github.com/strandline/strandline/internal/operations/rewind"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/transactions/txn"
 )
 
-// Strand is one shared database, as this device sees it.
+// Strand is one shared database, as this device sees it. Most applications need only these of its methods:
+//
+//   - To write: [Strand.Exec], [Strand.Batch], [Strand.Update] and [Strand.Begin].
+//   - To write while offline: [Strand.Queue], [Strand.Await], [Strand.WatchOutbox] and [Strand.Dismiss].
+//   - To read: [Strand.Query], [Strand.View] and [Strand.Watch].
+//   - To do either through database/sql: [Strand.DB].
+//   - To set up: [Strand.Migrate], [Strand.Invite] and [Strand.WaitReady].
+//
+// The rest are for whoever runs it. Start with [Strand.Doctor], [Strand.Members], [Strand.AddHost] and [Strand.Backup].
 type Strand struct {
 	owner *Node
-	part  atomic.Pointer[part]
+	held  *handle.Strand
 }
+
+func (s *Strand) strand() *handle.Part { return s.held.Part() }
+
+func (s *Strand) admin() admin.Strand { return admin.Strand{Strand: s.held} }
+
+func (s *Strand) past() rewind.Strand { return rewind.Strand{Strand: s.held} }
 
 // ID identifies the strand on every device, for as long as it exists.
 func (s *Strand) ID() string {
@@ -41,7 +57,7 @@ func (s *Strand) Member() string {
 func (s *Strand) WaitReady(ctx context.Context, progress func(Progress)) error {
 	for {
 		wait, cancel := context.WithTimeout(ctx, timing.Progress)
-		err := s.outlast(wait, func(p *part) error { return p.WaitReady(wait) })
+		err := s.held.Outlast(wait, func(p *handle.Part) error { return p.WaitReady(wait) })
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return err
@@ -54,14 +70,7 @@ func (s *Strand) WaitReady(ctx context.Context, progress func(Progress)) error {
 
 // confirm returns once the local replica is as current as o asks.
 func (s *Strand) confirm(ctx context.Context, o options) error {
-	if s.strand().KeepsNoCopy() && !o.stale {
-		return s.strand().RenewOutline(ctx)
-	}
-	reading, err := s.strand().Read(ctx, o.readLevel())
-	if err == nil {
-		reading.Release()
-	}
-	return err
+	return s.held.Confirm(ctx, o.readLevel())
 }
 
 // Expect says that a write is coming, as when a payment screen opens. The device then keeps in touch with the storage
@@ -247,12 +256,8 @@ func (s *Strand) Export(ctx context.Context, path string, opts ...Option) (Stamp
 		if err != nil {
 			return err
 		}
-		return engine.ExportAt(s.chargingFiles(ctx), reading.Base.Pages, mark, path)
+		return engine.ExportAt(s.held.ChargingFiles(ctx), reading.Base.Pages, mark, path)
 	})
-}
-
-func (s *Strand) chargingFiles(ctx context.Context) context.Context {
-	return s.owner.node().Pool().ChargingFiles(ctx, s.strand().ID())
 }
 
 var hungExports task.Abandoned

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/lists"
 	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/transactions/txn"
@@ -161,7 +162,7 @@ func (t *Tx) RunAll(ctx context.Context, statements []Statement) ([]*Result, err
 	}
 	bound, unbound := bindAll(statements)
 	raw, err := t.runAll(ctx, bound)
-	return convert(raw, t.result), cmp.Or(t.explain(ctx, err), unbound)
+	return lists.Map(raw, t.result), cmp.Or(t.explain(ctx, err), unbound)
 }
 
 // explain words a statement's failure. Update asks for its key when it ends, but the caller of Begin may well drop
@@ -241,7 +242,7 @@ func (t *Tx) CommitWith(ctx context.Context, last []Statement) (Reply, error) {
 		return Reply{Stamp: Stamp{Position: receipt.FailedAt}}, err
 	}
 	stamp := Stamp{Position: receipt.Position}
-	return Reply{stamp, convert(raw, func(r *programs.Result) *Result { return newResult(r, stamp) })}, nil
+	return Reply{stamp, lists.Map(raw, func(r *programs.Result) *Result { return newResult(r, stamp) })}, nil
 }
 
 // Rollback ends a transaction from [Strand.Begin]. It does nothing if the transaction has ended.

@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/lists"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/operations/handle"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/transactions/txn"
@@ -37,7 +39,7 @@ func (s *Strand) watch(ctx context.Context, asked liveQuery) iter.Seq2[*Result, 
 	return func(yield func(*Result, error) bool) {
 		q := asked
 		q.strand, q.yield, q.began = s, yield, time.Now()
-		if err := s.outlast(ctx, func(p *part) error {
+		if err := s.held.Outlast(ctx, func(p *handle.Part) error {
 			live, stop := p.WhileMember(ctx)
 			defer stop()
 			if err := q.follow(live, p); !errors.Is(err, errUnwanted) {
@@ -69,7 +71,7 @@ type liveQuery struct {
 const triesBeforeRemote = 4
 
 // follow returns the error that has ended the query, or errUnwanted.
-func (q *liveQuery) follow(ctx context.Context, p *part) error {
+func (q *liveQuery) follow(ctx context.Context, p *handle.Part) error {
 	for {
 		follow, wasRemote := q.followCopy, q.shown != nil && q.shown.Remote
 		if !q.queued && (p.KeepsNoCopy() || (wasRemote || q.failures >= triesBeforeRemote) && p.AwaitsCopy()) {
@@ -103,10 +105,10 @@ func (q *liveQuery) show(r *Result) error {
 }
 
 // followCopy runs the query on the replica until it fails.
-func (q *liveQuery) followCopy(ctx context.Context, p *part) error {
+func (q *liveQuery) followCopy(ctx context.Context, p *handle.Part) error {
 	watcher := p.Watch() // before the first read, so that no change falls between
 	defer watcher.Close()
-	runs := p.node.Pool().NewLiveQuery()
+	runs := p.Node.Pool().NewLiveQuery()
 	for {
 		applied := watcher.Position()
 		var outboxChanged <-chan struct{}
@@ -144,7 +146,7 @@ func (q *liveQuery) followCopy(ctx context.Context, p *part) error {
 var errCopyArrived = failure.New(ErrCatchingUp, "this device's copy of the strand has only just arrived")
 
 // followVoters has the voters run the query until the device has a copy.
-func (q *liveQuery) followVoters(ctx context.Context, p *part) error {
+func (q *liveQuery) followVoters(ctx context.Context, p *handle.Part) error {
 	bound, ended := q.query.bind()
 	if ended != nil {
 		return ended
@@ -197,7 +199,7 @@ func (s *Strand) readWithInputs(ctx context.Context, query Statement, level Opti
 }
 
 func awaitChange(ctx context.Context, watcher *strand.Watcher, from inputs, outboxChanged <-chan struct{}) error {
-	tables := convert(from.tables, wire.Text) // as a commit names them
+	tables := lists.Map(from.tables, wire.Text) // as a commit names them
 	matters := func(changed string) bool { return changed == engine.AnyTable || slices.Contains(tables, changed) }
 	var ticks <-chan time.Time
 	if from.outdated != nil {
@@ -232,5 +234,5 @@ func copyAnswer(r *Result) *Result {
 		}
 		return value
 	}
-	return &Result{Stamp: r.Stamp, Columns: slices.Clone(r.Columns), Rows: convert(r.Rows, func(row []any) []any { return convert(row, copyValue) })}
+	return &Result{Stamp: r.Stamp, Columns: slices.Clone(r.Columns), Rows: lists.Map(r.Rows, func(row []any) []any { return lists.Map(row, copyValue) })}
 }

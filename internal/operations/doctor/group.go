@@ -1,9 +1,11 @@
-package strandline
+package doctor
 
 import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/strandline/strandline/internal/basics/lists"
 )
 
 // maxRepeats is how many strands may each have a finding of their own for one cause.
@@ -11,7 +13,7 @@ const maxRepeats = 3
 
 // groupByCause merges the findings that differ only in their strand and its figures.
 func groupByCause(findings []Finding) (grouped []Finding) {
-	causes, strands := convert(findings, Finding.cause), map[string][]string{}
+	causes, strands := lists.Map(findings, Finding.cause), map[string][]string{}
 	for i, f := range findings {
 		strands[causes[i]] = append(strands[causes[i]], f.Strand)
 	}
