@@ -851,3 +851,11 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | Change | Verdict |
 |---|---|
 | `TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesItsOwnCommit` was expected to fail, and asked the rule of placing about one message. That message can no longer arise, so it now plays the whole story on the real leader, and demands both refusals. The ledger's model keeps its 390 seeds, and has 240 more | PENDING |
+
+### Faults for the newer features
+
+| Change | Verdict |
+|---|---|
+| The first draft of `large-restore` failed `converges` on seed 1. It changed the leader 19 times in 90 s and demanded a commit meanwhile, though the manual says that each change starts the work over. It also gave up on each attempt after 30 s, where the guarantees allow more. Faults now start for 18 s around each large restore or migration, and an attempt has 150 s. Its readers sample the table meanwhile, and read all of it afterwards | PENDING |
+| The first draft of `delete` failed `settled` on seed 1, for repeats that were told "the transaction committed at position 79, but its results can't be given again", as the guarantees allow. For a deleted strand the checker now takes that as a verdict, which the ledger must bear out | PENDING |
+| `restore` shares its rounds with `large-restore`, with the same limits as before. CI's step `faults` skips the six new faults, and so draws the same ones as before | PENDING |

@@ -35,6 +35,10 @@ const (
 	RemovedWrites Promise = "removed_writes" // a device commits nothing once it is removed, or may only read
 	RemovedReads  Promise = "removed_reads"  // a removed device gets nothing ordered after its removal
 	SingleUse     Promise = "single_use"     // an invitation admits one device, unless revoked or expired
+	Confined      Promise = "confined"       // a confined member gets nothing that it is not granted
+	OwnView       Promise = "own_view"       // what it gets, live or kept, is its whole view at one position
+	AllOrNothing  Promise = "all_or_nothing" // a photo, a large migration or a large restore takes effect whole, at one position
+	Deletion      Promise = "deletion"       // a deleted strand leaves its hosts, and its members keep their copies
 	NoQuorum      Promise = "no_quorum"      // without a majority, commits are refused promptly
 	StaleWorks    Promise = "stale_works"    // without a majority, stale reads work
 	Answered      Promise = "answered"       // a running node answers, with an error that fits, and doesn't crash
@@ -94,12 +98,18 @@ type checker struct {
 	writes []*write           // by first attempt
 	stamps []stamp            // by position
 
+	wallets [Accounts][]walletSpan
+
 	byID     map[int64]*write
 	byTicket map[string]*write
 }
 
 // Check judges a record against every promise.
 func Check(r *Record) *Report {
+	deleted := r.Audit.DeletedBeyond > 0
+	if deleted {
+		r = withToldCommits(*r)
+	}
 	c := &checker{
 		record: r,
 		report: &Report{Broken: map[Promise]int{}, Tested: map[Promise]int{}},
@@ -122,8 +132,12 @@ func Check(r *Record) *Report {
 	c.checkExcuses()
 	c.checkMonotonic()
 	c.checkInvitations()
+	c.checkVersions()
 	if !c.expect(len(r.Audit.Replicas) > 0, Converges, "no replica could be audited, so the order is unknown") {
 		return c.report
+	}
+	if deleted {
+		c.completeLedger()
 	}
 	c.replayLedger()
 	c.checkWrites()
@@ -133,9 +147,14 @@ func Check(r *Record) *Report {
 	c.checkStamps()
 	c.checkLooks()
 	c.checkLiveQueries()
+	c.checkWallets()
 	c.checkRealTime()
 	c.checkRemovals()
-	c.checkReplicas()
+	if deleted {
+		c.checkRemains()
+	} else {
+		c.checkReplicas()
+	}
 	return c.report
 }
 

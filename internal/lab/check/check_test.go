@@ -129,12 +129,14 @@ func (s *story) finish() *Record {
 	return &s.Record
 }
 
-// Each story is told twice, and differs only in its flaw.
-var stories = []struct {
+// A flaw's story is told twice, and differs only in that.
+type flaw struct {
 	name   string
 	breaks Promise
 	tell   func(s *story, flawed bool)
-}{
+}
+
+var stories = []flaw{
 	{"lost commit", Durable, func(s *story, flawed bool) {
 		s.fail(pick(flawed, "", NoReply), 1)
 		s.fault("a", Down, 0)
@@ -558,7 +560,7 @@ func pick[T any](flawed bool, wrong, right T) T {
 }
 
 func TestEachFlawBreaksItsPromiseAndNoOther(t *testing.T) {
-	for _, tc := range stories {
+	for _, tc := range slices.Concat(stories, featureStories) {
 		t.Run(tc.name, func(t *testing.T) {
 			for _, flawed := range []bool{false, true} {
 				s := newStory()

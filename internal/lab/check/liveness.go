@@ -142,7 +142,7 @@ func (c *checker) checkAnswers() {
 		default:
 		}
 		c.expect(fits, Answered, "no fault explains this failure", op)
-		if op.Kind == Read && op.Level == Stale && op.Code != failure.Removed {
+		if (op.Kind == Read || op.Kind == Glance) && op.Level == Stale && op.Code != failure.Removed {
 			c.expect(op.succeeded() || c.excusesStaleRead(op), StaleWorks, "a node with a whole replica refused a stale read", op)
 		}
 	}

@@ -18,7 +18,7 @@ func (c *checker) checkRemovals() {
 	removals, demotions := c.firstSuccesses(Remove), c.firstSuccesses(Demote)
 	beyond := func(op, removal *Op) bool { return removal.Position > 0 && op.Position > removal.Position }
 	for _, op := range c.ops {
-		if removal := removals[op.Device]; removal != nil && (op.Kind == Read || op.Kind == Look || op.Kind == Live) && op.End > removal.Start {
+		if removal := removals[op.Device]; removal != nil && slices.Contains([]Kind{Read, Look, Live, Glance, LiveGlance}, op.Kind) && op.End > removal.Start {
 			leaked := op.succeeded() && (beyond(op, removal) || c.beganAfter(c.committedIn(op), removal.End))
 			c.expect(!leaked, RemovedReads, "a removed device read something ordered after its removal", removal, op)
 		}

@@ -79,6 +79,13 @@ func (c *checker) events() (events []*event) {
 			if !op.LabelledStale {
 				e.promise = FreshRead
 			}
+		case op.Kind == Glance && op.succeeded() && !op.Trespass:
+			var found bool
+			if e.to, e.from, found = c.seqsShowing(op); !found {
+				continue
+			} else if op.Level.current() {
+				e.promise = FreshRead
+			}
 		case op.Kind == Decline && op.succeeded():
 			e.saw = op.Saw
 		case op.Kind == Look && op.RolledBack && c.cameTrue(op):

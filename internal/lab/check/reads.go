@@ -37,7 +37,7 @@ func (c *checker) checkMonotonic() {
 	var stamped []*Op
 	for _, op := range c.ops {
 		// A remote read is stamped as another replica's.
-		if op.succeeded() && (op.Kind == Pay || (op.Kind == Look || op.Kind == Read) && op.Level != Remote) {
+		if op.succeeded() && (op.Kind == Pay || (op.Kind == Look || op.Kind == Read || op.Kind == Glance) && op.Level != Remote) {
 			stamped = append(stamped, op)
 		}
 	}

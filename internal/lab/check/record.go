@@ -51,6 +51,12 @@ const (
 	Remove   Kind = "remove"
 	// Demote leaves a device with only the right to read, for good.
 	Demote Kind = "demote"
+	// Glance is a confined member's read of its Wallet, and LiveGlance the same as a Live result.
+	Glance     Kind = "glance"
+	LiveGlance Kind = "live_glance"
+	// Step is one attempt to take Subject to the version Count, and Sight a read of which version it has.
+	Step  Kind = "step"
+	Sight Kind = "sight"
 )
 
 // Level is the kind of read asked for.
@@ -119,15 +125,16 @@ type Op struct {
 	MayLapse bool `json:"may_lapse,omitempty"`
 	// Withdraws marks an attempt that only withdraws the write's key. Its unknown outcome hides no commit, and is in no outbox.
 	Withdraws bool `json:"withdraws,omitempty"`
-	// Trespass marks a write that its device has no capability for.
+	// Trespass marks a request that its device has no capability for.
 	Trespass bool `json:"trespass,omitempty"`
 	// Unstamped marks a request through database/sql, which gives a commit no position.
 	Unstamped bool `json:"unstamped,omitempty"`
 
 	Level Level `json:"level,omitempty"`
 	// State is what a read returned, or what a payment read back after its writes.
-	State State `json:"state,omitzero"`
-	Count int64 `json:"count,omitempty"`
+	State  State  `json:"state,omitzero"`
+	Count  int64  `json:"count,omitempty"`
+	Wallet Wallet `json:"wallet,omitzero"`
 	// Tail lists the ids of the transfers that end a Look's State, as far back as they are the device's own.
 	Tail []int64 `json:"tail,omitempty"`
 	// RolledBack says that a Look's transaction then ended with a rollback that reported no error, and so vouched for it.
@@ -227,6 +234,8 @@ type Audit struct {
 	Replicas []Replica `json:"replicas"`
 	// Devices lists all that the strand ever admitted, removed ones included.
 	Devices []string `json:"devices"`
+	// DeletedBeyond is set if the strand was deleted. It is the position of the copy that gave Ledger.
+	DeletedBeyond uint64 `json:"deleted_beyond,omitempty"`
 }
 
 // Record is everything known about a run.

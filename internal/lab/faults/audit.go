@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/interfaces/api/client"
 	"github.com/strandline/strandline/internal/lab/check"
 )
@@ -78,15 +79,19 @@ func (s *session) audit(ctx context.Context, n *node, a *check.Audit) error {
 		if err != nil {
 			return err
 		}
-		a.Ledger = ledger
-		for _, m := range members {
-			for _, d := range m.Devices {
-				a.Devices = append(a.Devices, d.ID)
-			}
-		}
+		a.Ledger, a.Devices = ledger, devicesOf(members)
 	}
 	a.Replicas = append(a.Replicas, check.Replica{Node: n.name, State: head.State, Ledger: check.Digest(ledger)})
 	return nil
+}
+
+func devicesOf(members []strandline.Member) (devices []string) {
+	for _, m := range members {
+		for _, d := range m.Devices {
+			devices = append(devices, d.ID)
+		}
+	}
+	return devices
 }
 
 // ledger reads the rows that a node itself holds.

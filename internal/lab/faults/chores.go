@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"time"
@@ -159,10 +160,12 @@ func (f *fault) returnLarge() error {
 }
 
 // noise returns bytes that no compression can shorten or disguise.
-func (f *fault) noise(length int) []byte {
+func (f *fault) noise(length int) []byte { return noise(f.random, length) }
+
+func noise(random *rand.Rand, length int) []byte {
 	noise := make([]byte, length)
 	for i := range noise {
-		noise[i] = byte(f.random.Uint32())
+		noise[i] = byte(random.Uint32())
 	}
 	return noise
 }

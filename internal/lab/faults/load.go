@@ -66,6 +66,8 @@ type repertoire struct{ offline, online, contending []action }
 
 func (n *node) repertoire() repertoire {
 	switch {
+	case n.rights == mayGlance:
+		return n.walletActions()
 	case n.noCopy:
 		return noCopyActions
 	case n.rights == mayPay:
@@ -141,13 +143,16 @@ func (u *user) transfer() check.Transfer {
 	for t.Payee = t.Payer; t.Payee == t.Payer; {
 		t.Payee = int(u.zipf.Uint64())
 	}
+	if own := u.node.account; u.node.rights == mayGlance && t.Payer != own && t.Payee != own {
+		*oneOf(u.random, &t.Payer, &t.Payee) = own
+	}
 	return t
 }
 
 // statements returns a transfer in one of the ways in which applications state its condition, and always in the same one.
 func (n *node) statements(t check.Transfer) []check.Statement {
 	switch {
-	case n.rights == mayPay || t.ID%3 == 0:
+	case n.rights == mayPay || n.rights == mayGlance || t.ID%3 == 0:
 		return t.Triggered()
 	case t.ID%3 == 1:
 		return t.Required()

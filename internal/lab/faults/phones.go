@@ -12,22 +12,27 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api"
 	"github.com/strandline/strandline/internal/interfaces/api/client"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/lab/netlab"
+	"github.com/strandline/strandline/internal/lab/rig"
 )
 
 // phone is a device inside this process, for what only the Go API can do: Update, deadlines, and an app's life cycle.
 // It serves HTTP too, so that it shares the other nodes' load and audit.
 type phone struct {
 	*node
-	device *strandline.Node
-	server *api.Server
-	log    *os.File
-	host   *netlab.Host // shared by all phones; nil without root
+	device  *strandline.Node
+	server  *api.Server
+	dir     string
+	log     *os.File
+	metrics *prometheus.Registry
+	host    *netlab.Host // shared by all phones; nil without root
 }
 
 func (c *cluster) addPhones(ctx context.Context) (err error) {
@@ -39,17 +44,11 @@ func (c *cluster) addPhones(ctx context.Context) (err error) {
 	}
 	for i := range c.options.Phones {
 		name := fmt.Sprint("phone-", i+1)
-		p := &phone{host: host}
-		dir := filepath.Join(c.options.Dir, name)
-		if err := p.open(dir, c.options.Relayed); err != nil {
-			return fmt.Errorf("open %s: %w", name, err)
-		}
-		found, err := client.Open(dir)
+		p, err := c.openPhone(name)
 		if err != nil {
 			return err
 		}
-		p.node = c.connect(name, p.device.Device(), found.URL(), found.Token())
-		c.phones = append(c.phones, p)
+		p.host, c.phones = host, append(c.phones, p)
 		if err := c.enrol(ctx, p.node, "write"); err != nil {
 			return fmt.Errorf("enrol %s: %w", name, err)
 		}
@@ -61,12 +60,32 @@ func (c *cluster) addPhones(ctx context.Context) (err error) {
 	return nil
 }
 
+func (c *cluster) openPhone(name string) (*phone, error) {
+	p := &phone{dir: filepath.Join(c.options.Dir, name), metrics: prometheus.NewRegistry()}
+	if err := p.open(p.dir, c.options.Relayed); err != nil {
+		return nil, fmt.Errorf("open %s: %w", name, err)
+	}
+	found, err := client.Open(p.dir)
+	if err != nil {
+		return nil, errors.Join(err, p.close())
+	}
+	p.node = c.connect(name, p.device.Device(), found.URL(), found.Token())
+	return p, nil
+}
+
+// letters counts those that it has written in visits.
+func (p *phone) letters() float64 {
+	counts := map[string]float64{}
+	rig.AddCounters(counts, p.metrics)
+	return counts["mesh_letters"]
+}
+
 func (p *phone) open(dir string, relayed bool) (err error) {
 	if p.log, err = os.Create(dir + ".log"); err != nil {
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(p.log, nil))
-	if p.device, err = strandline.Open(strandline.Config{Dir: dir, RelayedOnly: relayed, Logger: logger}); err != nil {
+	if p.device, err = strandline.Open(strandline.Config{Dir: dir, RelayedOnly: relayed, Logger: logger, Metrics: p.metrics}); err != nil {
 		return errors.Join(err, p.log.Close())
 	}
 	if p.server, err = api.Serve(p.device, api.Config{Dir: dir, Logger: logger}); err != nil {
@@ -78,7 +97,9 @@ func (p *phone) open(dir string, relayed bool) (err error) {
 func (p *phone) close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), requestLimit)
 	defer cancel()
-	p.client.Close()
+	if p.node != nil {
+		p.client.Close()
+	}
 	return errors.Join(p.server.Shutdown(ctx), p.device.Close(), p.log.Close())
 }
 

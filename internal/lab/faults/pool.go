@@ -18,7 +18,7 @@ import (
 // fail for a while, often for long enough to be given up too.
 func (f *fault) churnPool() error {
 	return f.aside(cast{devices: 1}, func(f *fault) error {
-		hosts, err := f.handToPool(pool.Replicas + 2)
+		hosts, _, err := f.handToPool(pool.Replicas + 2)
 		if err != nil {
 			return err
 		}
@@ -47,16 +47,16 @@ func (f *fault) churnPool() error {
 	})
 }
 
-func (f *fault) handToPool(size int) (hosts []*machine, _ error) {
+func (f *fault) handToPool(size int) (hosts []*machine, address string, _ error) {
 	keeper := f.admin().client
 	status, err := keeper.CreatePool(f.ctx, devnet.PoolName, strandline.PoolOptions{ReplaceAfter: 3 * time.Second})
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	for range size {
 		host, err := f.add(f.ctx, devnet.Storage, "", "--host")
 		if err != nil {
-			return nil, err
+			return nil, "", err
 		}
 		host.rights, hosts = mayRead, append(hosts, host)
 		f.await(f.ctx, check.Converges, host.name+" to join the pool", func(ctx context.Context) error {
@@ -68,7 +68,7 @@ func (f *fault) handToPool(size int) (hosts []*machine, _ error) {
 		})
 	}
 	f.await(f.ctx, check.Converges, "the pool to take the strand", func(ctx context.Context) error { return f.admin().strand.SetPool(ctx, status.Address) })
-	return hosts, nil
+	return hosts, status.Address, nil
 }
 
 func (f *fault) drain(host *machine) error {

@@ -18,45 +18,53 @@ import (
 // must be undone, and say so when it is sent again. Whatever is ordered after it must build on the export.
 func (f *fault) restoreExport() error {
 	return f.aside(cast{voters: 3, devices: 2}, func(f *fault) error {
-		admin := f.admin()
-		exported, path := f.useAndAudit(f.session), admin.process.Data+".export"
-		defer os.Remove(path)
-		f.await(f.ctx, check.Converges, "an export", func(ctx context.Context) error {
-			_, err := admin.strand.Export(ctx, path, client.Fresh)
-			return err
-		})
-		// A restore whose reply is lost could be neither placed nor repeated.
-		admin.claimed.Lock()
-		defer admin.claimed.Unlock()
-		for round := 0; round < 3 && !f.stopped(); round++ {
-			if f.useAndAudit(f.session); f.stopped() {
-				break
-			}
-			f.Rewind(exported)
-			var restored check.Op
-			err := f.amid(func() {
-				defer f.payAndRead()()
-				f.wait(0, longestFault/2)
-				restored = f.restore(path)
-				f.wait(pollInterval, time.Second)
-			})
-			if err != nil || f.stopped() {
-				return err
-			}
-			f.note("at position %d", restored.Position)
-			f.Rewind(withoutUndone(f.Finish(check.Audit{}), len(exported.Ops), restored))
-		}
-		f.useAndAudit(f.session)
-		return nil
+		return f.restoreInRounds(3, check.Forever, func(int) {}, func(path string) check.Op { return f.restore(path, requestLimit) })
 	})
 }
 
+func (f *fault) restoreInRounds(rounds int, faultsFor time.Duration, prepare func(round int), restore func(path string) check.Op) error {
+	admin := f.admin()
+	exported, path := f.useAndAudit(f.session), admin.process.Data+".export"
+	defer os.Remove(path)
+	f.await(f.ctx, check.Converges, "an export", func(ctx context.Context) error {
+		_, err := admin.strand.Export(ctx, path, client.Fresh)
+		return err
+	})
+	// A restore whose reply is lost could be neither placed nor repeated.
+	admin.claimed.Lock()
+	defer admin.claimed.Unlock()
+	for round := 0; round < rounds && !f.stopped(); round++ {
+		prepare(round)
+		if f.useAndAudit(f.session); f.stopped() {
+			break
+		}
+		f.Rewind(exported)
+		var restored check.Op
+		err := f.amidFor(faultsFor, func() {
+			defer f.payAndRead()()
+			f.wait(0, longestFault/2)
+			restored = restore(path)
+			f.wait(pollInterval, time.Second)
+		})
+		if err != nil || f.stopped() {
+			return err
+		}
+		f.note("at position %d", restored.Position)
+		f.Rewind(withoutUndone(f.Finish(check.Audit{}), len(exported.Ops), restored))
+	}
+	f.useAndAudit(f.session)
+	return nil
+}
+
 // restore repeats a restore until one commits, and returns that one's position and end.
-func (f *fault) restore(path string) (restored check.Op) {
+func (f *fault) restore(path string, limit time.Duration) (restored check.Op) {
 	admin, ticket := f.admin(), ""
-	f.await(f.ctx, check.Converges, "a restore", func(ctx context.Context) (err error) {
+	f.await(f.ctx, check.Converges, "a restore", func(context.Context) (err error) {
+		ctx, cancel := context.WithTimeout(f.ctx, limit)
+		defer cancel()
 		if ticket == "" {
 			restored.Position, err = admin.strand.Restore(ctx, path)
+			f.note("an attempt gave %v", err)
 			answer, ok := errors.AsType[*failure.Error](err)
 			if !ok || answer.Code != failure.UnknownOutcome {
 				return err

@@ -15,9 +15,10 @@ import (
 type rights int
 
 const (
-	mayWrite rights = iota
-	mayPay          // a teller, which may only insert into the view
-	mayRead         // a host
+	mayWrite  rights = iota
+	mayPay           // a teller, which may only insert into the view
+	mayRead          // a host
+	mayGlance        // a confined member, which may pay, and sees only its own account
 )
 
 var (

@@ -5,7 +5,9 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
+	"github.com/strandline/strandline/internal/interfaces/api/client"
 	"github.com/strandline/strandline/internal/interfaces/devnet"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/network/relayaddr"
@@ -15,6 +17,21 @@ import (
 func (f *fault) outlastCleanReboots() error {
 	return f.withoutAVoter(func(others []*machine) error {
 		return each(others, func(m *machine) error {
+			return f.takeDown(f.ctx, m, (*devnet.Process).Stop, func() error { return f.loseMemory(m) })
+		})
+	})
+}
+
+// outlastStuckReboots is outlastCleanReboots with a query that never ends on each voter, which must leave it time to seal.
+func (f *fault) outlastStuckReboots() error {
+	return f.withoutAVoter(func(others []*machine) error {
+		return each(others, func(m *machine) error {
+			var stuck sync.WaitGroup
+			defer stuck.Wait()
+			stuck.Go(func() {
+				_, _ = m.client.DB(f.strand, client.Stale).Exec(f.ctx, `SELECT count(*) FROM generate_series(1, 1e15)`)
+			})
+			sleep(f.ctx, pollInterval)
 			return f.takeDown(f.ctx, m, (*devnet.Process).Stop, func() error { return f.loseMemory(m) })
 		})
 	})

@@ -19,6 +19,8 @@ import (
 const (
 	// requestLimit is how long a request may go unanswered before it counts as hung.
 	requestLimit = 30 * time.Second
+	// stepLimit replaces it for a large change, to which the guarantees give more.
+	stepLimit = requestLimit + 2*time.Minute
 	// recoveryLimit is how long anything may take to mend by itself, even while other faults go on.
 	recoveryLimit = 90 * time.Second
 	pollInterval  = 200 * time.Millisecond
@@ -55,6 +57,9 @@ type node struct {
 	rights   rights
 	// noCopy says that it keeps no replica.
 	noCopy bool
+	// account is a confined member's, and keepsViews says that it keeps its wallet.
+	account    int
+	keepsViews bool
 	// trusted are the devices that its user's recoveries have been told to trust.
 	trusted []string
 	// stopLoad ends the node's load, and returns once its last request has.
@@ -101,24 +106,32 @@ func (s *session) nodes() []*node {
 // request times send, and records op with what send filled in and returned.
 // A request is never cancelled, since that would blur its outcome.
 func (s *session) request(n *node, op check.Op, send func(context.Context, *check.Op) error) check.Op {
-	ctx, cancel := context.WithTimeout(context.Background(), requestLimit)
+	limit := requestLimit
+	if op.Kind == check.Step {
+		limit = stepLimit
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	op.Node, op.Device, op.Start = n.name, n.device, s.now()
 	err := send(ctx, &op)
 	op.End = s.now()
 	if err != nil {
-		op.Code, op.Message, op.Position = check.NoReply, err.Error(), 0
-		if answer, ok := errors.AsType[*failure.Error](err); ok {
-			op.Code, op.Ticket = answer.Code, answer.ID
-		} else if errors.Is(err, client.ErrNoNode) {
-			op.Code = check.NotSent
-		} else if ctx.Err() != nil {
-			op.Code = check.TimedOut
-		}
+		noteFailure(ctx, &op, err)
 	}
 	s.Add(op)
 	s.unrecorded.Note(op)
 	return op
+}
+
+func noteFailure(ctx context.Context, op *check.Op, err error) {
+	op.Code, op.Message, op.Position = check.NoReply, err.Error(), 0
+	if answer, ok := errors.AsType[*failure.Error](err); ok {
+		op.Code, op.Ticket = answer.Code, answer.ID
+	} else if errors.Is(err, client.ErrNoNode) {
+		op.Code = check.NotSent
+	} else if ctx.Err() != nil {
+		op.Code = check.TimedOut
+	}
 }
 
 // await polls until holds returns nil. If that takes longer than recoveryLimit, it records a breach.

@@ -74,7 +74,10 @@ func (f *fault) found(c cast) error {
 }
 
 // amid kills, pauses and cuts off the cluster's nodes while do runs. It is for faults that no other lane overlaps.
-func (f *fault) amid(do func()) error {
+func (f *fault) amid(do func()) error { return f.amidFor(check.Forever, do) }
+
+// amidFor starts no fault after a while. It is for work that each change of leader starts over.
+func (f *fault) amidFor(while time.Duration, do func()) error {
 	troubles := []kind{
 		{"kill", processLane, false, (*fault).kill},
 		{"restart", processLane, false, (*fault).restart},
@@ -84,7 +87,7 @@ func (f *fault) amid(do func()) error {
 		{"one-way", networkLane, true, (*fault).cutOneWay},
 	}
 	troubles = slices.DeleteFunc(troubles, func(k kind) bool { return k.needsRoot && f.options.Unprivileged })
-	running, stop := context.WithCancel(f.ctx)
+	running, stop := context.WithTimeout(f.ctx, while)
 	random, over := f.branch(), make(chan error)
 	go func() {
 		var err error
