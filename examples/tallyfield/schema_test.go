@@ -39,7 +39,7 @@ func TestTheSchemaStopsADishonestMember(t *testing.T) {
 	v := newVillage(t)
 	ada, ben := v.circles[0], v.circles[1]
 	ledger := func() (text string) {
-		for _, table := range []string{"accounts", "payments", "messages", "dms"} {
+		for _, table := range []string{"accounts", "payments", "messages", "dms", "listings", "files"} {
 			result, err := ada.Query(ctx, strandline.SQL("SELECT * FROM "+table))
 			if err != nil {
 				t.Fatal(err)
@@ -76,6 +76,13 @@ func TestTheSchemaStopsADishonestMember(t *testing.T) {
 		"INSERT INTO tell VALUES (uuid7(), " + toAda + ", CAST(x'5A6FEB' AS TEXT))":                   strandline.ErrRejected,
 		"INSERT INTO tell SELECT id, " + toAda + ", 'again' FROM my_dms LIMIT 1":                      strandline.ErrRejected,
 		"INSERT INTO dms VALUES (NULL, uuid7(), " + toAda + ", strand_member(), 'forged', 0)":         strandline.ErrForbidden,
+		"INSERT INTO offer VALUES (uuid7(), ' ', 1, NULL)":                                            strandline.ErrRejected,
+		"INSERT INTO offer VALUES (uuid7(), 'Bike', -1, NULL)":                                        strandline.ErrRejected,
+		"INSERT INTO offer VALUES (uuid7(), CAST(x'5A6FEB' AS TEXT), 1, NULL)":                        strandline.ErrRejected,
+		"INSERT INTO offer VALUES (uuid7(), 'Bike', 1, 'no blob')":                                    strandline.ErrRejected,
+		"INSERT INTO offer VALUES (uuid7(), 'Bike', 1, zeroblob(500001))":                             strandline.ErrRejected,
+		"INSERT INTO offer SELECT uuid7(), 'Bike', 1, NULL FROM generate_series(1, 50)":               strandline.ErrRejected,
+		"DELETE FROM listings": strandline.ErrForbidden,
 		"DELETE FROM payments": strandline.ErrForbidden,
 		"DROP TRIGGER pay":     strandline.ErrForbidden,
 	} {
@@ -100,9 +107,41 @@ func TestAMemberSeesOnlyItsOwnPaymentsAndMessages(t *testing.T) {
 	wantRows(t, cleo, "SELECT count(*) FROM me, my_devices", "[[1]]")
 	wantRows(t, cleo, "SELECT count(*) FROM my_dms", "[[0]]")
 	wantRows(t, ben, "SELECT count(*) FROM my_dms", "[[2]]")
-	for _, hidden := range []string{"accounts", "payments", "dms", "pay", "tell", "strand_devices", "strand_invitations"} {
+	for _, hidden := range []string{"accounts", "payments", "dms", "pay", "tell", "files", "photo", "strand_devices", "strand_invitations"} {
 		wantRows(t, cleo, "SELECT * FROM "+hidden, strandline.ErrForbidden)
 	}
+}
+
+func TestPhotosKeepToTheirQuotasAndGoWithTheirListings(t *testing.T) {
+	ctx, v := t.Context(), newVillage(t)
+	ada, ben, cleo := v.circles[0], v.circles[1], v.circles[2]
+	offer := func(by *strandline.Strand, title string, size int, want string) {
+		t.Helper()
+		_, err := by.Exec(ctx, "INSERT INTO offer VALUES (uuid7(), ?, 1, zeroblob(?))", title, size)
+		if (err == nil) != (want == "") || err != nil && !strings.HasPrefix(err.Error(), want) {
+			t.Fatalf("%s: got %v, want %q", title, err, want)
+		}
+	}
+	for i := range 7 {
+		offer(ben, fmt.Sprint("Bike ", i), 500_000-i, "")
+	}
+	offer(ben, "One too many", 499_000, "your_photos_full")
+	offer(ben, "The same photo", 500_000, "")
+	offer(cleo, "Hers", 500_000, "")
+	const fetch = "SELECT length(bytes) FROM photo WHERE hash = sha256(zeroblob(%d))"
+	wantRows(t, cleo, fmt.Sprintf(fetch, 500_000), "[[500000]]")
+
+	_, err := ben.Exec(ctx, "DELETE FROM offer WHERE title <> 'The same photo'")
+	check(t, err)
+	wantRows(t, cleo, "SELECT title FROM listings ORDER BY seq", "[[A basket of plums] [The same photo] [Hers]]")
+	wantRows(t, cleo, fmt.Sprintf(fetch, 499_999), "[]")
+	wantRows(t, ada, "SELECT count(*) FROM files", "[[3]]")
+
+	_, err = ada.Exec(ctx, "UPDATE files SET size = 250e6 WHERE owner = ?", cleo.Member())
+	check(t, err)
+	offer(ben, "The circle is full", 1, "photos_full")
+	_, err = ben.Exec(ctx, "INSERT INTO pay VALUES (uuid7(), ?, 1, '')", ada.Member())
+	check(t, err)
 }
 
 // A market's tables are large, and a view is computed whole.

@@ -17,6 +17,9 @@ import (
 //go:embed migrations
 var migrationFiles embed.FS
 
+//go:embed plums.jpg
+var plums []byte
+
 func readMigrations() ([]strandline.Migration, error) {
 	folder, _ := fs.Sub(migrationFiles, "migrations") // the name is valid
 	return strandline.ReadMigrations(folder)
@@ -109,6 +112,7 @@ func (v *village) trade(ctx context.Context) error {
 	ada, ben, cleo := v.circles[0], v.circles[1], v.circles[2]
 	const pay, say = "INSERT INTO pay(id, payee, amount, memo) VALUES (uuid7(), ?, ?, ?)", "INSERT INTO say(id, body) VALUES (uuid7(), ?)"
 	const tell = "INSERT INTO tell(id, recipient, body) VALUES (uuid7(), ?, ?)"
+	const offer = "INSERT INTO offer(id, title, price, bytes) VALUES (uuid7(), ?, ?, ?)"
 	for _, step := range []struct {
 		by *strandline.Strand
 		do strandline.Statement
@@ -120,6 +124,8 @@ func (v *village) trade(ctx context.Context) error {
 		{ben, strandline.SQL(say, "I'm taking the van to town on Friday. Anyone need a lift?")},
 		{ada, strandline.SQL(tell, ben.Member(), "Is there room in the van for two crates?")},
 		{ben, strandline.SQL(tell, ada.Member(), "Plenty. I leave at nine.")},
+		{ben, strandline.SQL(offer, "Oak stool", 35, nil)},
+		{cleo, strandline.SQL(offer, "A basket of plums", 6, plums)},
 	} {
 		if _, err := step.by.Batch(ctx, []strandline.Statement{step.do}); err != nil {
 			return err

@@ -14,7 +14,8 @@ void test('the village', async village => {
 
   await village.test('the payee sees a payment live', async () => {
     await ada.photograph('wallet')
-    await ada.page.setViewportSize({ width: 1200, height: 700 })
+    await ada.page.setViewportSize({ width: 1200, height: 1100 })
+    await ada.page.locator('#listings img').waitFor()
     await ada.photograph('wide')
     await ada.page.setViewportSize({ width: 360, height: 720 })
     assert.equal(await ben.page.locator('#pay select').inputValue(), '')
@@ -86,6 +87,34 @@ void test('the village', async village => {
     assert.doesNotMatch(await dara.text('#wallet'), /Between us|Jam|Bicycle/)
     assert.equal(await dara.text('#members .amount'), '')
     await ada.shows('#members li:has-text("Cleo") .amount', '−16')
+  })
+
+  await village.test('a listing’s photo is made small, and fetched once it is in view', async () => {
+    const widths = ({ page }: Wallet) => page.locator('#listings li:first-child img').evaluateAll(all => all.map(img => (img as HTMLImageElement).naturalWidth))
+    const list = async (buffer: Buffer) => {
+      await ben.page.locator('#offer:not([aria-busy]) [type=file]').setInputFiles({ name: 'bike.png', mimeType: 'image/png', buffer })
+      await ben.page.getByLabel('Item').fill('<b>Bike</b>')
+      await ben.page.getByLabel('Price').fill('90')
+      await ben.tap('List it')
+    }
+    await list(Buffer.from('no picture'))
+    await ben.shows('#toast', /isn’t a photo/)
+    await dara.page.evaluate(() => scrollTo(0, document.body.scrollHeight))
+    await list(await ben.page.screenshot({ fullPage: true }))
+    await dara.shows('#listings li:first-child', /^<b>Bike<\/b>\s+Ben #\w{4} · [^·]*90$/)
+    await ben.page.locator('#listings li').first().scrollIntoViewIfNeeded()
+    await eventually(async () => (await widths(ben))[0] > 0, true)
+    assert.equal(await ben.page.locator('#listings img').first().evaluate(img => (img as HTMLImageElement).naturalHeight), 800)
+    assert.deepEqual(await widths(dara), [])
+    await dara.page.locator('#listings li').first().scrollIntoViewIfNeeded()
+    await eventually(() => widths(dara), await widths(ben))
+
+    for (const [by, next] of [[ben, /^A basket of plums/], [ada, /^Oak stool/]] as const) {
+      await by.shows('#listings li:first-child', by === ben ? /Bike/ : /plums/)
+      await by.page.locator('#listings li:first-child button').tap()
+      await by.tap('Withdraw it')
+      await dara.shows('#listings li:first-child', next)
+    }
   })
 
   await village.test('it can be installed, and opens offline after a kill, where payments wait', async t => {

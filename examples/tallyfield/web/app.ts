@@ -7,17 +7,18 @@ import { circle, finishCircle, followLink, goTo, migrate, nameThisBrowser, offer
 import { letBackIn, removeDevice } from './devices.js'
 import { $, setText } from './dom.js'
 import { agreed, ask, complain, onSubmit, showLink, toast, wordsFor } from './forms.js'
-import { allows, listOf, pay, queries, say, setCredit, tell, type Ledger, type List, type Part } from './ledger.js'
+import { allows, listOf, offer, pay, queries, say, setCredit, tell, withdraw, type Ledger, type List, type Part } from './ledger.js'
 import { forgetAll, remember, showLost } from './lost.js'
+import { followPhotos, shrink } from './photos.js'
 import { fromPublic, publicQuery } from './public.js'
 import { keepWhile, takeUnqueued } from './unqueued.js'
-import { describe, draw, membersFound, unconfirmedPayments, type Actions, type State } from './view.js'
+import { describe, draw, explain, membersFound, unconfirmedPayments, type Actions, type State } from './view.js'
 import { dropLink, triedLink, welcome } from './welcome.js'
 import { noteJoined, showWiped, wasWiped } from './wiped.js'
 
 let device: Device, joined = false
 const blank = (): State => ({
-  parts: {}, positions: {}, missing: new Set(), outbox: [], link: 'connecting', removed: false, persistent: false, devices: [], turned: { payments: [], messages: [], dms: [] },
+  parts: {}, positions: {}, missing: new Set(), outbox: [], link: 'connecting', removed: false, persistent: false, devices: [], turned: { payments: [], messages: [], dms: [], listings: [] },
 })
 let state = blank()
 
@@ -35,6 +36,7 @@ function update() {
   state.outbox = state.outbox.filter(write => !shown(write))
   draw(state, state.ledger, actions)
   followAccounts(state.ledger)
+  followPhotos(device, $('#listings'), update)
   $('#waiting').hidden = true
   $('#wallet').hidden = false
 }
@@ -128,7 +130,7 @@ function leavePublic() {
 }
 
 function watchLedger() {
-  for (const part of ['payments', 'members', 'messages', 'dms'] as const) watch(part)
+  for (const part of ['payments', 'members', 'messages', 'dms', 'listings'] as const) watch(part)
 }
 
 function turn(list: List) {
@@ -212,6 +214,9 @@ const actions: Actions = {
     if (choice === 'save') await device.run(setCredit(member.id, limit))
     if (choice === 'lost') await letBackIn(device, member)
   },
+  async withdraw({ id, seller, title }) {
+    if (await agreed('Withdraw that listing?', title, 'Withdraw it')) await device.run(withdraw(id, seller === state.ledger?.me))
+  },
   removeDevice: id => removeDevice(device, id),
   older(list, seq) {
     if (state.turned[list].at(-1) !== seq) state.turned[list].push(seq) // a second tap may beat the new page
@@ -222,6 +227,17 @@ const actions: Actions = {
     if (state.link === 'offline') state.turned[list] = [] // only the newest are kept
     turn(list)
   },
+}
+
+/** A listing skips the outbox, where its photo would hold up the payments behind it. */
+async function sell(field: (name: string) => string, key: string) {
+  const price = parseAmount(field('price'), 0), [file] = $<HTMLInputElement>('#offer [type=file]').files!
+  await device.run(offer(key, field('text'), price, file ? await shrink(file) : null), { key }).catch((error: StrandlineError) => {
+    if (error.code !== 'rejected') throw error
+    $('#offer').dispatchEvent(new Event('input')) // for a new key, since this one would get the same answer once there is room
+    throw new Error(`That wasn’t listed: ${explain(error)}.`)
+  })
+  if (state.turned.listings.splice(0).length) turn('listings')
 }
 
 async function invite() {
@@ -285,6 +301,7 @@ async function start() {
 onSubmit('#pay', (field, id) => write('payments', id, pay(id, field('member'), parseAmount(field('amount'), 1), field('text'))))
 onSubmit('#say', (field, id) => write('messages', id, say(id, field('text'))))
 onSubmit('#tell', (field, id) => write('dms', id, tell(id, field('member'), field('text'))))
+onSubmit('#offer', sell)
 onSubmit('#update', updateCircle)
 $('#find').oninput = update
 onSubmit('#spare', makeSpare)

@@ -7,6 +7,8 @@ export interface Account { id: string, balance: number, credit: number }
 export interface Payment { seq: number, id: string, payer: string, payee: string, amount: number, memo: string, at: number }
 export interface Message { seq: number, id: string, author: string, body: string, at: number }
 export interface DM extends Message { recipient: string }
+/** Its photo is a hash in hex, or empty. */
+export interface Listing { seq: number, id: string, seller: string, title: string, price: number, photo: string, at: number }
 
 export interface Ledger {
   me: string
@@ -20,11 +22,12 @@ export interface Ledger {
   members: Member[]
   messages?: Message[]
   dms?: DM[]
+  listings?: Listing[]
   /** Those of the members on the screen, for an admin. */
   accounts?: Account[]
 }
 
-export type List = 'payments' | 'messages' | 'dms'
+export type List = 'payments' | 'messages' | 'dms' | 'listings'
 export const pageSize = 20
 
 const rows = (from: string, ...columns: string[]) =>
@@ -51,6 +54,7 @@ export const queries = {
   members: () => part(`'members', ${rows('SELECT * FROM people', 'id', 'name', 'removed')}`),
   messages: (before: number) => part(`'messages', ${page('messages', 'author', 'body')}`, { before }),
   dms: (before: number) => part(`'dms', ${page('my_dms', 'author', 'recipient', 'body')}`, { before }),
+  listings: (before: number) => part(`'listings', ${page('(SELECT seq, id, at, seller, title, price, hex(photo) AS photo FROM listings)', 'seller', 'title', 'price', 'photo')}`, { before }),
   accounts: (members: string[]) => part(`'accounts', ${rows(`
     SELECT value AS id, coalesce(balance, 0) AS balance, coalesce(credit, 0) AS credit
     FROM json_each(:members) LEFT JOIN accounts ON member = value`, 'id', 'balance', 'credit')}`, { members: JSON.stringify(members) }),
@@ -68,6 +72,12 @@ export const pay = (id: string, payee: string, amount: number, memo: string): St
 export const say = (id: string, body: string): Statement => ({ sql: 'INSERT INTO say(id, body) VALUES (:id, :body)', args: { id, body } })
 export const tell = (id: string, recipient: string, body: string): Statement =>
   ({ sql: 'INSERT INTO tell(id, recipient, body) VALUES (:id, :recipient, :body)', args: { id, recipient, body } })
+
+export const offer = (id: string, title: string, price: number, photo: Uint8Array | null) =>
+  sql`INSERT INTO offer(id, title, price, bytes) VALUES (${id}, ${title}, ${price}, ${photo})`
+/** Only an admin can withdraw another member's. */
+export const withdraw = (id: string, isOwn: boolean) => isOwn ? sql`DELETE FROM offer WHERE id = ${id}` : sql`DELETE FROM listings WHERE id = ${id}`
+export const photoQuery = (hash: Uint8Array) => sql`SELECT bytes FROM photo WHERE hash = ${hash}`
 
 const views = { pay: 'payments', say: 'messages', tell: 'dms' } as const
 const isTo = (view: string, write: Write) => write.statements[0]?.sql.startsWith(`INSERT INTO ${view}(`)

@@ -5,8 +5,9 @@ import { labelOf } from './devices.js'
 import { $, h, isolated, setRows, setText } from './dom.js'
 import { complain } from './forms.js'
 import {
-  allows, pageSize, unsettled, type Account, type DM, type Ledger, type List, type Member, type Message, type Part, type Payment, type Unsettled,
+  allows, pageSize, unsettled, type Account, type DM, type Ledger, type List, type Listing, type Member, type Message, type Part, type Payment, type Unsettled,
 } from './ledger.js'
+import { urlOf } from './photos.js'
 
 export interface State {
   parts: Partial<Ledger>
@@ -29,6 +30,7 @@ export interface State {
 export interface Actions {
   dismiss(write: string): Promise<void>
   manage(member: Member, account: Account): Promise<void>
+  withdraw(listing: Listing): Promise<void>
   removeDevice(id: string): Promise<void>
   older(list: List, seq: number): void
   newer(list: List): void
@@ -47,8 +49,12 @@ function when(seconds: number) {
 }
 
 // The schema's reasons, in words.
-const reasons = { over_limit: 'over your credit limit', bad_payee: 'they are not a member', bad_recipient: 'they are not a member', duplicate: 'already paid' }
-const explain = ({ message }: Failure) => Object.entries(reasons).find(([code]) => message.includes(code))?.[1] ?? message
+const reasons = {
+  over_limit: 'over your credit limit', bad_payee: 'they are not a member', bad_recipient: 'they are not a member', duplicate: 'already paid',
+  your_listings_full: 'you have too many listings, so withdraw one', your_photos_full: 'your photos have used up their room, so withdraw one',
+  photos_full: 'the circle has no room for more photos', bad_photo: 'the photo is too large',
+}
+export const explain = ({ message }: Failure) => Object.entries(reasons).find(([code]) => message.includes(code))?.[1] ?? message
 
 /** A write whose commit may stand must not pass for one that was declined, or the member would make it again. */
 const endings: Partial<Record<Write['state'], string>> = { spent: 'not sent again', undone: 'taken back', maybe_undone: 'perhaps taken back' }
@@ -122,6 +128,8 @@ export function draw(state: State, ledger: Ledger, actions: Actions) {
   $('#pay').hidden = $('#say').hidden = state.removed
   $('#tell').hidden = !can('insert:tell')
   $('#direct').hidden = !ledger.dms
+  $('#market').hidden = !ledger.listings
+  $('#offer').hidden = !can('insert:offer')
   $('#privacy').hidden = state.missing.has('payments')
   $('#update').hidden = !can('admin') || state.missing.size === 0
   $('#leave').hidden = !state.removed
@@ -148,6 +156,10 @@ export function draw(state: State, ledger: Ledger, actions: Actions) {
   drawHistory('dms', ledger.dms ?? [], state, actions, {
     waiting: unsettled(state.outbox, 'tell', ledger.dms).map(({ write, row: m }) => waitingRow(write, me, m.body, `To ${member(m.recipient).name} · `)),
     rowOf: m => row(`dm-${m.seq}`, member(m.author), m.body, [`${m.author === me.id ? `To ${member(m.recipient).name}` : `From ${member(m.author).name}`} · ${when(m.at)}`]),
+  })
+  drawHistory('listings', ledger.listings ?? [], state, actions, {
+    waiting: [],
+    rowOf: listing => listingRow(listing, member(listing.seller), can(listing.seller === me.id ? 'delete:offer' : 'admin'), actions),
   })
 }
 
@@ -210,6 +222,15 @@ function drawHistory<Row extends { seq: number }>(
   $(pager).hidden = !hasNewer && !hasOlder
   Object.assign($(`${pager} :first-child`), { ariaDisabled: String(!hasNewer), onclick: () => hasNewer && actions.newer(list) })
   Object.assign($(`${pager} :last-child`), { ariaDisabled: String(!canFetch), onclick: () => canFetch && actions.older(list, page.at(-1)!.seq) })
+}
+
+function listingRow(listing: Listing, seller: Member, canWithdraw: boolean, actions: Actions) {
+  const { seq, title, price, photo, at } = listing, src = urlOf(photo), frame = h('span', { className: 'photo' }, src ? h('img', { src, alt: '' }) : '')
+  if (photo) frame.dataset.hash = photo
+  const detail = [`${seller.name} · ${when(at)}`, ...canWithdraw ? [' · ', button('plain', 'Withdraw', () => actions.withdraw(listing))] : []]
+  const item = row(`listing-${seq}`, seller, title, detail, amountOf(price ? number(price) : 'Free'))
+  item.firstChild!.replaceWith(frame)
+  return item
 }
 
 function paymentRow({ seq, amount, memo, at }: Payment, payer: Member, payee: Member, me: Member) {
