@@ -43,8 +43,24 @@ On three hosts of 700 MiB, migrating 12 strands of 55 MB peaked at 507. Twelve r
 The estimates are rough, and Go frees its part late. Each strand's first 50 ms of a write, the node's own queries and exports, a restore's program, a feed's comparisons, and the last result of each live query are bounded only one by one.
 Pages that wait for a checkpoint and idle connections have their own parts of the limit. Outside Linux the limit is known only from `GOMEMLIMIT`.
 
-Three faults of the design are open, and their tests are expected to fail.
+One fault of the design is open, and its test is expected to fail.
 
-- **Two large claims never run together, even if both would fit** (`TestLargeWorkOfTwoStrandsRunsTogetherIfBothFit`). A migration's trial can keep the floor for two minutes, while others wait 10 s. Lending what the holder hasn't used would need a way to take it back from work that is running. With estimates this rough, a wrong loan ends the process, where a refusal ends one request.
-- **A reply to a slow phone can't be evicted** (`TestAReplyToASlowPhoneHoldsUpNoOtherMembersRead`), since the network can't take a message back. While it holds more than is shared, its strand's other large results wait. Making only its own member wait would let each of sixty hold as much.
 - **The two floors together can pass the limit** (`TestAllClaimsTogetherStayWithinTheLimit`). A request waits for its SQL, so one floor for both would deadlock.
+
+## Lending the floor
+
+A migration's trial could keep the floor for two minutes, while other strands' large reads waited 10 s and were refused, though both would have fitted.
+
+| Option | Why not, or why |
+|---|---|
+| Lend, and let the holder grow regardless | With estimates this rough, a wrong loan ends the process |
+| Lend only what the holder could never need | A transaction's limits add up to more than a small node has |
+| Lend at once, and take it back | A burst of large reads, all of which are answered in turn today, would start refusing one another |
+| **Lend after 2 s, to the next in turn, while the holder has room to double** | The two together never pass what one could have. Short work never meets a borrower |
+
+Only the last was built. A holder that more than doubles waits for the borrower, which is stopped if it is a read, is idle or is waiting itself. That is the price: the holder once never waited, and now a write may start again and a read may be refused.
+
+## One slow phone
+
+A reply can't be evicted, since the network can't take a message back. While one held more than is shared, all its strand's other large results waited. Making only its own member wait would let each of sixty hold as much.
+So the largest debt of any other member is left out of the count, as long as all the replies fit in the unshared part. One slow phone holds up nobody else, and two still do.

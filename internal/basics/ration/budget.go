@@ -14,6 +14,7 @@ import (
 
 // Work can't say beforehand how much it will need, so its claim grows as it runs. Claims that all waited to grow would wait
 // for ever. So they share only a part of the memory, and the rest is for one at a time of those that don't fit: it has the floor.
+// One that keeps the floor for long lends what it is unlikely to need to the next in turn, who gives way if it does need that.
 
 const (
 	// One part in sharedPart of the limit is shared, and at least leastShared.
@@ -28,6 +29,8 @@ const (
 	memberShare, strandShare = 3, 6
 	// idleAfter is how long a claim is left unused before one that waits may evict it.
 	idleAfter = 2 * time.Second
+	// lendAfter is how long the floor is held before any is lent. Most work is over by then, and never has to wait for a borrower.
+	lendAfter = 2 * time.Second
 	// longestFloor is how long a transaction that is never idle for that long may keep other owners from the floor.
 	longestFloor = 30 * time.Second
 )
@@ -62,6 +65,7 @@ type Budget struct {
 	strands     tally[ids.Strand]
 	members     tally[Owner]
 	debts       tally[ids.Strand]
+	debtors     tally[Owner]
 	sql, intake floor
 	waiting     []*Claim
 	idle        map[*Claim]time.Time
@@ -71,8 +75,9 @@ type Budget struct {
 
 // floor is the right to hold more than fits.
 type floor struct {
-	holder *Claim
-	since  time.Time
+	// There is a borrower only beside a holder, whose place it takes in the end.
+	holder, borrower *Claim
+	since            time.Time
 	// These count who has had it since nobody last waited.
 	strands tally[ids.Strand]
 	members tally[Owner]
@@ -130,7 +135,7 @@ func (b *Budget) Held() int64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	held := b.taken + b.owed
-	for _, c := range []*Claim{b.sql.holder, b.intake.holder} {
+	for _, c := range []*Claim{b.sql.holder, b.sql.borrower, b.intake.holder} {
 		if c != nil {
 			held += c.bytes
 		}
@@ -154,10 +159,43 @@ func (b *Budget) fits(c *Claim, bytes int64) bool {
 // awaitsReplies reports whether a large result must wait until some of its strand's replies have been taken.
 // Modest ones have room of their own, since a single long download may be all that is owed.
 func (b *Budget) awaitsReplies(c *Claim) bool {
-	if !c.makesReply || b.owed <= b.shared || b.debts[c.owner.Strand] == 0 {
+	if !c.makesReply || b.owed <= b.shared || b.debts[c.owner.Strand] == 0 || b.isOneOthersDebt(c) {
 		return false
 	}
 	return !b.isModest(c.wanted) || b.owedModestly+c.wanted > b.shared/2 || !b.fits(c, c.wanted)
+}
+
+// isOneOthersDebt reports whether replies take too much only because of one other member's, and leave room for a claim's.
+func (b *Budget) isOneOthersDebt(c *Claim) bool {
+	var most int64
+	for owner, debt := range b.debtors {
+		if owner != c.owner {
+			most = max(most, debt)
+		}
+	}
+	return b.owed-most <= b.shared && b.owed+c.wanted <= b.unshared()
+}
+
+func (b *Budget) unshared() int64 { return b.limit.Load() - b.shared }
+
+// mayLend reports whether a claim could have what it wants beside the floor's holder, and leave that room to double.
+func (b *Budget) mayLend(c *Claim) bool {
+	f := &b.sql
+	return c.floor() == f && f.holder != nil && (f.borrower == nil || f.borrower == c) &&
+		time.Since(f.since) >= lendAfter && 2*f.holder.bytes+c.wanted <= b.unshared()
+}
+
+// hasLent reports whether a floor's borrower has memory that its holder wants.
+func (b *Budget) hasLent(f *floor) bool {
+	return f.borrower != nil && f.holder.wanted+f.borrower.bytes > b.unshared()
+}
+
+// recalled returns the borrower, if the holder is waiting for that to end.
+func (b *Budget) recalled() *Claim {
+	if b.hasLent(&b.sql) && slices.Contains(b.waiting, b.sql.holder) {
+		return b.sql.borrower
+	}
+	return nil
 }
 
 func (b *Budget) isModest(bytes int64) bool { return bytes <= b.shared/modestPart }
@@ -165,10 +203,16 @@ func (b *Budget) isModest(bytes int64) bool { return bytes <= b.shared/modestPar
 // set changes a claim's size, and whether it has the floor.
 func (b *Budget) set(c *Claim, bytes int64, onFloor bool) {
 	b.count(c, -c.bytes)
-	if f := c.floor(); onFloor {
-		f.holder = c
-	} else if f.holder == c {
-		f.holder = nil
+	switch f := c.floor(); {
+	case onFloor == c.hasFloor():
+	case onFloor && f.holder == nil:
+		f.holder, f.since = c, time.Now()
+	case onFloor:
+		f.borrower = c
+	case f.holder == c:
+		f.holder, f.borrower, f.since = f.borrower, nil, time.Now()
+	default:
+		f.borrower = nil
 	}
 	c.bytes, c.modest = bytes, b.isModest(bytes)
 	b.count(c, bytes)
@@ -182,6 +226,7 @@ func (b *Budget) count(c *Claim, bytes int64) {
 			b.owedModestly += bytes
 		}
 		b.debts.add(c.owner.Strand, bytes)
+		b.debtors.add(c.owner, bytes)
 	default:
 		b.taken += bytes
 		b.strands.add(c.owner.Strand, bytes)
@@ -189,21 +234,20 @@ func (b *Budget) count(c *Claim, bytes int64) {
 	}
 }
 
-// grant enlarges a claim if it fits, or can have the floor.
-func (b *Budget) grant(c *Claim, bytes int64) bool {
+// grant gives a claim what it wants if that fits, or it can have the floor. It may borrow only if it is next for that.
+func (b *Budget) grant(c *Claim, isNext bool) bool {
 	switch f := c.floor(); {
-	case bytes <= c.bytes:
-	case f.holder == c:
-		b.set(c, bytes, true)
-	case b.awaitsReplies(c):
+	case c.wanted <= c.bytes:
+	case f.holder == c && !b.hasLent(f), f.borrower == c && b.mayLend(c):
+		b.set(c, c.wanted, true)
+	case c.hasFloor(), b.awaitsReplies(c):
 		return false
-	case b.fits(c, bytes):
-		b.set(c, bytes, false)
-	case f.holder == nil:
-		f.since = time.Now()
+	case b.fits(c, c.wanted):
+		b.set(c, c.wanted, false)
+	case f.holder == nil, isNext && b.mayLend(c):
 		f.strands.add(c.owner.Strand, 1)
 		f.members.add(c.owner, 1)
-		b.set(c, bytes, true)
+		b.set(c, c.wanted, true)
 	default:
 		return false
 	}
@@ -216,11 +260,12 @@ func (b *Budget) serve() {
 		if len(b.waiting) == 0 {
 			f.strands, f.members = nil, nil
 		} else if next := b.nextFor(f); next != nil {
-			b.grant(next, next.wanted)
+			b.grant(next, true)
 		}
 	}
+	recalled := b.recalled() // which is refused, or the two would wait for each other
 	b.waiting = slices.DeleteFunc(b.waiting, func(c *Claim) bool {
-		done := c.released || b.grant(c, c.wanted)
+		done := c.released || c == recalled || b.grant(c, false)
 		if done {
 			close(c.served)
 		}
@@ -228,14 +273,14 @@ func (b *Budget) serve() {
 	})
 }
 
-// nextFor returns who gets a free floor. Strands take turns, and so do their members. Then the oldest goes first, as it has done most.
+// nextFor returns who gets a free floor, or a loan. Strands take turns, and so do their members. Then the oldest goes first, as it has done most.
 func (b *Budget) nextFor(f *floor) (next *Claim) {
-	if f.holder != nil {
+	if f.holder != nil && (f.borrower != nil || time.Since(f.since) < lendAfter) {
 		return nil
 	}
 	var best [3]int64
 	for _, c := range b.waiting {
-		if c.floor() != f || c.released || b.fits(c, c.wanted) || b.awaitsReplies(c) {
+		if c.floor() != f || c.released || c.hasFloor() || b.fits(c, c.wanted) || b.awaitsReplies(c) {
 			continue
 		}
 		rank := [3]int64{f.strands[c.owner.Strand], f.members[c.owner], int64(c.number)}
@@ -256,7 +301,7 @@ func (b *Budget) victimFor(c *Claim) (victim *Claim) {
 	for other, since := range b.idle {
 		switch {
 		case time.Since(since) < idleAfter, other.isDebt != awaitsReplies:
-		case other == c.floor().holder:
+		case other == c.floor().holder, other == c.floor().borrower:
 			return other
 		case !other.hasFloor():
 			candidates, total = append(candidates, other), total+other.bytes

@@ -142,19 +142,103 @@ func TestALongDownloadLeavesBoundedRoomForModestReplies(t *testing.T) {
 	}
 }
 
-const faultIsGone = "the fault is gone: have this test demand that, and take the fault out of the manual"
-
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/memory-budget.md.
 func TestLargeWorkOfTwoStrandsRunsTogetherIfBothFit(t *testing.T) {
-	const limit = 1 << 30
-	b := NewBudget(limit)
-	if err := b.Claim(Write, Owner{Strand: ids.Strand{1}}).Grow(t.Context(), limit/4, 0); err != nil {
-		t.Fatal(err)
-	}
-	if b.Claim(Read, Owner{Strand: ids.Strand{2}}).Grow(t.Context(), limit/4, 0) == nil {
-		t.Error(faultIsGone)
+	bubble.Test(t, func(t *testing.T) {
+		const limit = 1 << 30
+		b := NewBudget(limit)
+		take(t, b, Write, owner(1, ""), limit/4)
+		if err := b.Claim(Read, owner(2, "")).Grow(t.Context(), limit/4, Patience); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestABorrowerGivesWayToTheFloorsHolder(t *testing.T) {
+	for name, borrow := range map[string]func(*testing.T, *Claim){
+		"running": func(_ *testing.T, c *Claim) {
+			for !c.Outstays() {
+				time.Sleep(time.Second)
+			}
+			c.Release()
+		},
+		"idle": func(_ *testing.T, c *Claim) { c.Idle(math.MaxInt64, func() {}) },
+		"waiting": func(t *testing.T, c *Claim) {
+			if err := c.Grow(t.Context(), 200*mib, time.Hour); !errors.Is(err, ErrBusy) {
+				t.Error("the borrower got", err)
+			}
+			c.Release()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				b := NewBudget(400 * mib)
+				holder := take(t, b, Read, owner(1, "ann"), 100*mib)
+				time.Sleep(lendAfter)
+				borrower := take(t, b, Read, owner(2, "bob"), 100*mib)
+				var borrowing sync.WaitGroup
+				borrowing.Go(func() { borrow(t, borrower) })
+				time.Sleep(time.Second)
+				if err := holder.Grow(t.Context(), 300*mib, Patience); err != nil || b.Held() != 300*mib {
+					t.Errorf("got %v, with %d MiB held", err, b.Held()/mib)
+				}
+				borrowing.Wait()
+			})
+		})
 	}
 }
+
+func TestSlowClaimsThatBorrowAllFinishWithinTheBudget(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		b := NewBudget(400 * mib)
+		var all sync.WaitGroup
+		var loans atomic.Int32
+		attempt := func(seed uint64) bool {
+			random := rand.New(rand.NewPCG(seed, 0))
+			c := b.Claim(Kind(seed%2), owner(byte(seed%5), string(rune('a'+seed%7))))
+			defer c.Release()
+			for size, goal := int64(mib), mib+random.Int64N(299*mib); size <= goal; size += random.Int64N(30 * mib) {
+				began := time.Now()
+				if err := c.Grow(t.Context(), size, time.Hour); time.Since(began) >= time.Hour || b.Held() > 400*mib {
+					t.Errorf("got %v after %v, with %d MiB held", err, time.Since(began), b.Held()/mib)
+				} else if err != nil {
+					return false
+				}
+				c.change(func(*Budget) {
+					if b.sql.borrower == c {
+						loans.Add(1)
+					}
+				})
+				time.Sleep(time.Duration(random.Int64N(int64(3 * time.Second))))
+			}
+			return true
+		}
+		for seed := range uint64(40) {
+			all.Go(func() {
+				for !attempt(seed) {
+					continue
+				}
+			})
+		}
+		if all.Wait(); b.Held() != 0 || loans.Load() == 0 {
+			t.Error("held:", b.Held(), "loans:", loans.Load())
+		}
+	})
+}
+
+func TestOneMembersUntakenReplyHoldsUpNoOtherButTwoDo(t *testing.T) {
+	b := NewBudget(1000 * mib)
+	for i, member := range []string{"ann", "bob", "cy"} {
+		ctx, c := new(Tab).Open(t.Context()), b.Claim(Read, owner(1, member))
+		c.MakesReply(ctx)
+		if err := c.Grow(ctx, int64(260-i/2*200)*mib, 0); (err == nil) != (i < 2) {
+			t.Fatal(member, "got", err)
+		}
+		c.HandOver(ctx, 260*mib)
+		c.Release()
+	}
+}
+
+const faultIsGone = "the fault is gone: have this test demand that, and take the fault out of the manual"
 
 // This test is expected to fail: it passes only for as long as the fault is there. See journal/memory-budget.md.
 func TestAllClaimsTogetherStayWithinTheLimit(t *testing.T) {

@@ -63,7 +63,7 @@ func (c *Claim) floor() *floor {
 	return &c.budget.sql
 }
 
-func (c *Claim) hasFloor() bool { return c.floor().holder == c }
+func (c *Claim) hasFloor() bool { return c.floor().holder == c || c.floor().borrower == c }
 
 // Grow brings the claim to a size. If that takes longer than patience, it fails with [ErrBusy].
 func (c *Claim) Grow(ctx context.Context, bytes int64, patience time.Duration) error {
@@ -107,12 +107,14 @@ func (c *Claim) ask(bytes int64, mayWait bool) (served <-chan struct{}, _ error)
 		c.number = b.claims
 	}
 	switch c.wanted = bytes; {
-	case !c.released && b.grant(c, bytes):
+	case !c.released && b.grant(c, len(b.waiting) == 0):
 		return nil, nil
 	case c.released || !mayWait:
 		return nil, ErrBusy
 	}
-	c.served, b.waiting = make(chan struct{}), append(b.waiting, c)
+	if c.served, b.waiting = make(chan struct{}), append(b.waiting, c); c.hasFloor() {
+		b.serve()
+	}
 	return c.served, nil
 }
 
@@ -136,6 +138,9 @@ func (c *Claim) takeVictim() *Claim {
 	b := c.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.mayLend(c) { // which time alone can bring about
+		b.serve()
+	}
 	if c.released || c.bytes >= c.wanted {
 		return nil
 	}
@@ -194,7 +199,7 @@ func (c *Claim) endIdling() (held, outstayed bool) {
 	return true, c.outstays()
 }
 
-// Outstays reports whether a read that is running should stop, since it has had the floor for long and others wait for that.
+// Outstays reports whether a read that is running should stop, since others wait for the floor that it has long had, or has borrowed.
 func (c *Claim) Outstays() bool {
 	if c == nil || c.kind != Read {
 		return false
@@ -205,7 +210,7 @@ func (c *Claim) Outstays() bool {
 }
 
 func (c *Claim) outstays() bool {
-	return c.hasFloor() && time.Since(c.floor().since) > longestFloor &&
+	return c == c.budget.recalled() || c == c.floor().holder && time.Since(c.floor().since) > longestFloor &&
 		slices.ContainsFunc(c.budget.waiting, func(other *Claim) bool {
 			return other.floor() == c.floor() && (other.owner != c.owner || c.kind == Request)
 		})

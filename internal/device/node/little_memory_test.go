@@ -5,7 +5,6 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -233,7 +232,6 @@ func TestAQueuedWriteWaitsForAnAbsentVoterThatCanLeadIt(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/memory-budget.md.
 func TestAReplyToASlowPhoneHoldsUpNoOtherMembersRead(t *testing.T) {
 	run(t, 1, 2, func(c *cluster) {
 		voter, slow, other := c.devices[0], c.devices[1], c.devices[2]
@@ -252,9 +250,7 @@ func TestAReplyToASlowPhoneHoldsUpNoOtherMembersRead(t *testing.T) {
 		var reading sync.WaitGroup
 		reading.Go(func() { _ = read(slow, 40) }) // only its reply's weight matters
 		time.Sleep(5 * time.Second)
-		if err := read(other, 8); !errors.Is(err, failure.Overloaded) {
-			c.Error("the fault is gone: have this test demand that, and take the fault out of the manual. It gave", err)
-		}
+		c.must(read(other, 8))
 		reading.Wait()
 		time.Sleep(10 * time.Second)
 		c.must(read(other, 8))
