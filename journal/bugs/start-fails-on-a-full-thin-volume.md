@@ -8,7 +8,7 @@ A model found these, attacking [the first fix](start-hangs-while-syncs-fail.md) 
 | After a power cut, a read-only disk opened no strand that had just been saved | Its roots differed, and confirming one needs the file open for writing | It is read, and stays in doubt |
 | On a read-only disk, a folder of the last release hid a commit that it had shown | That release didn't sync its pulse, so a write that the pulse lacked may have been shown | A segment's salt says whether its writer did |
 
-A start there still fails if the API's last port is taken, since the token may have leaked and can't be replaced. The error now says what to do.
+A start there also failed if the API's last port was taken, since the token may have leaked and can't be replaced. The node now starts with a new token, which it writes once the disk takes it. Until then no client can use the API.
 
 **Cost.** A salt has 48 random bits, and not 64.
 

@@ -5,6 +5,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,6 +24,7 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/secretfile"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
@@ -58,6 +60,8 @@ type Server struct {
 	dir       string
 	// withdrawAddress undoes [announceAddress].
 	withdrawAddress func()
+	// replacing writes a token that the disk has so far refused.
+	replacing task.Group
 
 	// stopping ends the requests that would otherwise never end.
 	stopping context.Context
@@ -68,13 +72,15 @@ type Server struct {
 
 // Serve starts serving node, and returns once clients can find and reach it.
 func Serve(node *strandline.Node, c Config) (*Server, error) {
-	listener, err := listen(c)
+	listener, leaked, err := listen(c)
 	if err != nil {
 		return nil, fmt.Errorf("serve the API: %w", err)
 	}
-	token, err := loadToken(filepath.Join(c.Dir, jsonapi.TokenFile))
-	if err != nil {
-		return nil, errors.Join(err, listener.Close())
+	token, tokenPath := rand.Text(), filepath.Join(c.Dir, jsonapi.TokenFile)
+	if !leaked {
+		if token, err = loadToken(tokenPath); err != nil {
+			return nil, errors.Join(err, listener.Close())
+		}
 	}
 	admission, err := newAdmission()
 	if err != nil {
@@ -92,7 +98,14 @@ func Serve(node *strandline.Node, c Config) (*Server, error) {
 		dir:       c.Dir,
 	}
 	s.withdrawAddress = announceAddress(c.Dir, s.url, s.logger)
-	s.start(listener, c.Metrics)
+	if s.start(listener, c.Metrics); leaked {
+		s.logger.Warn("the API's last port is taken, by a program that may have been sent the token. " +
+			"No client can use the API until the disk takes a new one: to use the old, free the port or choose another with --api, and restart")
+		s.replacing.Go(func() {
+			for task.Sleep(s.stopping, time.Second) && secretfile.Write(tokenPath, token) != nil {
+			}
+		})
+	}
 	return s, nil
 }
 
@@ -104,31 +117,30 @@ func listenTCP(address string) (net.Listener, error) {
 	return (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
 }
 
-func listen(c Config) (net.Listener, error) {
+// listen also reports whether the token's file holds one that may have leaked, and can't be removed.
+func listen(c Config) (listener net.Listener, leaked bool, err error) {
 	const loopback = "127.0.0.1"
 	if c.Listen != "" {
 		host, port, err := net.SplitHostPort(c.Listen)
 		if err != nil {
-			return nil, fmt.Errorf("its address must be HOST:PORT: %w", err)
+			return nil, false, fmt.Errorf("its address must be HOST:PORT: %w", err)
 		}
-		return listenTCP(net.JoinHostPort(cmp.Or(host, loopback), port))
+		listener, err = listenTCP(net.JoinHostPort(cmp.Or(host, loopback), port))
+		return listener, false, err
 	}
 	path := filepath.Join(c.Dir, portFile)
 	if port, err := os.ReadFile(path); err == nil {
 		if listener, err := listenTCP(net.JoinHostPort(loopback, strings.TrimSpace(string(port)))); err == nil {
-			return listener, nil
+			return listener, false, nil
 		}
 		// Whoever has the port may have been sent the token. Applications need a new URL anyway.
-		if err := os.Remove(filepath.Join(c.Dir, jsonapi.TokenFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("its last port is taken, by a program that may have been sent the token, which can't be replaced (%w): "+
-				"free the port, or choose another with --api", err)
-		}
+		err = os.Remove(filepath.Join(c.Dir, jsonapi.TokenFile))
+		leaked = err != nil && !errors.Is(err, fs.ErrNotExist)
 	}
-	listener, err := listenTCP(loopback + ":0")
-	if err == nil {
+	if listener, err = listenTCP(loopback + ":0"); err == nil && !leaked { // or the next start would trust the old token
 		_ = secretfile.Write(path, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)) // only a convenience
 	}
-	return listener, err
+	return listener, leaked, err
 }
 
 func (s *Server) start(listener net.Listener, metrics prometheus.Gatherer) {
@@ -163,6 +175,7 @@ func (s *Server) URL() string { return s.url }
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.withdrawAddress()
 	s.stop()
+	s.replacing.Wait()
 	defer s.streams.close()
 	defer s.admission.close()
 	finished := s.http.Shutdown(ctx) == nil
