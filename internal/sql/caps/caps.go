@@ -2,7 +2,9 @@
 package caps
 
 import (
+	"errors"
 	"math/bits"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -99,6 +101,16 @@ func MustParse(text string) Set {
 	}
 	return s
 }
+
+// AdviseUpgrade rewords the verdict of a leader from before select: capabilities, which takes one for a misspelling.
+func AdviseUpgrade(verdict error) error {
+	if f := failure.From(verdict); errors.Is(verdict, failure.Invalid) && unknownSelect.MatchString(f.Message) {
+		return failure.New(failure.UpgradeRequired, "select: needs every storage device at level 4, and the leader is older: upgrade them")
+	}
+	return verdict
+}
+
+var unknownSelect = regexp.MustCompile(`^"select *:.*" is not a capability`)
 
 func parseGrant(item string) (string, error) {
 	verb, table, _ := strings.Cut(item, ":")

@@ -90,3 +90,12 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAnEarlierLeadersRefusalOfSelectAsksForAnUpgrade(t *testing.T) {
+	const theirs = "%q is not a capability: choose from read, write, insert:TABLE, update:TABLE and delete:TABLE"
+	for item, want := range map[string]failure.Code{"select:wallet": failure.UpgradeRequired, "selekt:wallet": failure.Invalid} {
+		if err := AdviseUpgrade(failure.New(failure.Invalid, theirs, item)); !errors.Is(err, want) {
+			t.Error(item, "gave", err)
+		}
+	}
+}

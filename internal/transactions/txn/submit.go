@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -163,6 +164,9 @@ func (s *Submitter) request(ctx context.Context, r Request, deliver func(context
 		return Receipt{}, r.unasked(err)
 	}
 	receipt, err := deliver(ctx)
+	if r.Op != nil {
+		err = caps.AdviseUpgrade(err)
+	}
 	if !r.Harmless && receipt.Index == 0 && errors.Is(err, failure.NoQuorum) {
 		err = cmp.Or(s.removedByOldVoters(), s.Courier.NoRoom(), err)
 	}
