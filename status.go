@@ -138,6 +138,9 @@ func (s *Strand) Status(ctx context.Context) (Status, error) {
 		}
 	}
 	status := s.status()
+	if status.Migration != nil {
+		s.strand().FollowProgress()
+	}
 	status.Warnings = append(status.Warnings, s.strand().Quarantined()...)
 	return status, nil
 }

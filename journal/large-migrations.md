@@ -95,6 +95,7 @@ Dropping it took 2.7 s in the first run, and clearing it 11 s more.
 - **The pacer counted pages as if each took a quarter of its size.** A cleared page takes two bytes of an entry, and a copied one about a hundred. A step is now sized by the bytes of the one before.
 - **Pages came sooner than the leader's disk took them.** On a loaded machine its peak was 366 MB, and once its own snapshot expired, which ended the tenure. A step now waits while over 21 MB are unsaved.
 - **The voters took a busy leader for a slow one,** twice in one migration, which then started over. They spare a leader for a second after each entry that tells of long work, and those came exactly once a second. They now come every 0.4 s. A leader that is slower by 250 ms still loses its place, as it should for the payments' sake.
+- **A member's `status` stayed at `clearing`.** Its feed came from the leader that had been killed, and an idle device checks that only every 20 minutes. Asking for the status of a migration now counts as a read.
 
 ## What a second reader broke
 

@@ -106,6 +106,27 @@ func TestALargeMigrationOutlivesItsLeaderWhileOthersPay(t *testing.T) {
 	})
 }
 
+func TestAnIdleMemberSeesTheClearingEndThoughItsFeedHasDied(t *testing.T) {
+	inAlbum(t, func(a album) {
+		phone := a.Admit(a.Open(), "write") // whom the founder feeds, as the only voter
+		second, _ := a.withThreeVoters()
+		must(phone.Query(a.Context(), strandline.SQL("SELECT 1")))
+		time.Sleep(time.Minute)
+		a.Net.SetFate(slowly)
+		done := a.migrate(second)
+		a.awaitStage(second, "writing")
+		if err := <-done; err != nil {
+			t.Fatal(err)
+		}
+		a.awaitStage(phone, "clearing")
+		a.Net.SetFate(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+			return time.Millisecond, from.String() == a.Founder.Device() || to.String() == a.Founder.Device()
+		})
+		a.awaitStage(second, "")
+		a.awaitStage(phone, "")
+	})
+}
+
 func TestWhatALargeMigrationDropsReachesNoJoinerOrExport(t *testing.T) {
 	inAlbum(t, func(a album) {
 		ctx := a.Context()

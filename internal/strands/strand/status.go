@@ -67,6 +67,10 @@ func (s *Strand) Status() Status {
 	return status
 }
 
+// FollowProgress has the replica keep up as for a reader. An idle device would take many minutes to notice that the
+// voter which fed it has gone, and would show the same step of a migration all that while.
+func (s *Strand) FollowProgress() { s.feed.Need(s.local.Courier.Furthest()) }
+
 // Reach returns once a majority of the voters has named a leader, or says why it hasn't.
 func (s *Strand) Reach(ctx context.Context) error {
 	ctx, done, err := s.local.Bind(ctx)
