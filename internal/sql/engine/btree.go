@@ -42,6 +42,16 @@ func contentsOf(page *pages.Page) (children []uint32, cells []cell) {
 	return children, cells
 }
 
+// linksOf is contentsOf with only the records that overflow. Listing all those of a large tree would make gigabytes of garbage.
+func linksOf(page *pages.Page) (children []uint32, cells []cell) {
+	walkPage(page, func(at int) { children = append(children, word(page, at)) }, func(start, end, rest int) {
+		if rest > 0 {
+			cells = append(cells, cell{page[start:end], word(page, end), rest})
+		}
+	})
+	return children, cells
+}
+
 // walkPage gives the offset of each child's number, and the bounds of each record. If it has more bytes, a page's number follows it.
 func walkPage(page *pages.Page, child func(at int), record func(start, end, rest int)) {
 	const minLocal = (pages.Size-12)*32/255 - 23

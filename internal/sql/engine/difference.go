@@ -220,14 +220,12 @@ func sameTree(a, b pages.Source, root uint32) (bool, error) {
 			left = append(left, visit{binary.BigEndian.Uint32(own[:]), true})
 			continue
 		}
-		children, cells := contentsOf(&own)
+		children, cells := linksOf(&own)
 		for _, child := range children {
 			left = append(left, visit{number: child})
 		}
 		for _, c := range cells {
-			if c.overflow != 0 {
-				left = append(left, visit{c.overflow, true})
-			}
+			left = append(left, visit{c.overflow, true})
 		}
 	}
 	return true, nil

@@ -123,7 +123,7 @@ func (o *Overhaul) collect(ctx context.Context, number uint32, depth int) (chang
 	}
 	defer pages.Recycle(page)
 	before := len(o.moving)
-	children, cells := contentsOf(page)
+	children, cells := linksOf(page)
 	if len(children) > 0 { // the rightmost is listed first
 		children = append(children[1:], children[0])
 	}

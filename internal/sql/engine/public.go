@@ -100,7 +100,7 @@ func (p *publicPages) freeBelow(ctx context.Context, number uint32) error {
 	if err := errors.Join(ctx.Err(), p.Source.Read(number-1, &page)); err != nil {
 		return err
 	}
-	children, cells := contentsOf(&page)
+	children, cells := linksOf(&page)
 	for _, child := range children {
 		if err := p.free(child); err != nil {
 			return err
