@@ -50,7 +50,7 @@ func (n *Node) BackUpGuests(ctx context.Context, dir string) ([]GuestBackup, err
 		return nil, err
 	}
 	saved, err := backup.SaveAll(ctx, dir, guests, func(id, path string) (uint64, error) {
-		s, err := n.Strand(id)
+		s, err := n.StrandContext(ctx, id)
 		if err != nil {
 			return 0, err
 		}

@@ -136,7 +136,7 @@ func judgeReturn(outcomes []StrandOutcome, unsearched error) error {
 func (n *Node) rejoin(ctx context.Context, found poolclient.FoundStrand, o JoinOptions) StrandOutcome {
 	id, _ := ids.StrandFrom(found.GetId())
 	name, address := found.GetName(), found.GetAddress()
-	s, err := n.Strand(id.String())
+	s, err := n.StrandContext(ctx, id.String())
 	switch refusal := found.Refusal(n.node().Device()); {
 	case refusal != nil:
 		err = refusal

@@ -111,7 +111,11 @@ func (n *Node) MigrateAll(ctx context.Context, migrations []Migration) ([]Migrat
 	if err != nil {
 		return nil, err
 	}
-	strands := slices.DeleteFunc(n.Strands(), (*Strand).isPool)
+	strands, err := n.StrandsContext(ctx)
+	if err != nil {
+		return nil, err
+	}
+	strands = slices.DeleteFunc(strands, (*Strand).isPool)
 	results := make([]Migrated, len(strands))
 	var group errgroup.Group
 	group.SetLimit(migratingAtOnce)

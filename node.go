@@ -176,7 +176,7 @@ func (n *Node) HostAddress() string {
 	return n.node().HostAddress()
 }
 
-// Strand finds a strand by its name or id.
+// Strand finds a strand by its name or id. The first call reads the disk, for however long that takes.
 func (n *Node) Strand(name string) (*Strand, error) {
 	inner := n.node()
 	s, err := inner.Strand(name)
@@ -184,6 +184,23 @@ func (n *Node) Strand(name string) (*Strand, error) {
 		return nil, err
 	}
 	return n.wrap(inner, s), nil
+}
+
+// StrandContext is [Node.Strand], but waits for the disk only until ctx ends. After 15 s it fails with [ErrOverloaded].
+// The strand goes on opening meanwhile.
+func (n *Node) StrandContext(ctx context.Context, name string) (*Strand, error) {
+	if err := n.node().AwaitOpen(ctx, name); err != nil {
+		return nil, err
+	}
+	return n.Strand(name)
+}
+
+// StrandsContext is to [Node.Strands] what [Node.StrandContext] is to [Node.Strand].
+func (n *Node) StrandsContext(ctx context.Context) ([]*Strand, error) {
+	if err := n.node().AwaitAllOpen(ctx, true); err != nil {
+		return nil, err
+	}
+	return n.Strands(), nil
 }
 
 // Strands lists this node's strands by name.

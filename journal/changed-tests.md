@@ -859,3 +859,11 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | The first draft of `large-restore` failed `converges` on seed 1. It changed the leader 19 times in 90 s and demanded a commit meanwhile, though the manual says that each change starts the work over. It also gave up on each attempt after 30 s, where the guarantees allow more. Faults now start for 18 s around each large restore or migration, and an attempt has 150 s. Its readers sample the table meanwhile, and read all of it afterwards | PENDING |
 | The first draft of `delete` failed `settled` on seed 1, for repeats that were told "the transaction committed at position 79, but its results can't be given again", as the guarantees allow. For a deleted strand the checker now takes that as a verdict, which the ledger must bear out | PENDING |
 | `restore` shares its rounds with `large-restore`, with the same limits as before. CI's step `faults` skips the six new faults, and so draws the same ones as before | PENDING |
+### Known issues of memory and of hung disks
+
+| Change | Verdict |
+|---|---|
+| `TestLargeWorkOfTwoStrandsRunsTogetherIfBothFit` was expected to fail, and now demands the memory. Its read waits with the 10 s of patience that a real one has, on the virtual clock, where it had none, since a loan begins only after 2 s | PENDING |
+| `TestAReplyToASlowPhoneHoldsUpNoOtherMembersRead` was expected to fail, and now demands the same read | PENDING |
+| `TestLookingUpAStrandInGoEndsOnADiskThatHangsForReads` was expected to fail. It now demands that `StrandContext` and `StrandsContext` end by a deadline while the disk hangs. `Node.Strand` has none, and still waits. `TestEveryCallEndsByItsDeadlineWhateverTheDiskDoes` calls both too | PENDING |
+| The script `operator/read-only-start-fails-if-its-port-is-taken` passed, and is replaced by `TestANodeStartsThoughItCannotReplaceItsTokenAndDoesSoLater`, in which a folder stands in the token's way | PENDING |

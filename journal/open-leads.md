@@ -32,6 +32,7 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 
 ## Not traced
 
+- Just after joining, a device once got `history_gone`. That was [before a fix that may explain it](changelog.md#who-holds-a-history), and 120 devices that tried since did not.
 - At full size, devices that shared a swamped disk [logged 1,764 times](where-the-time-goes-at-full-size.md#failures) that a transaction in doubt could not be put in the outbox. By reading, the caller gets `unknown_outcome` and a ticket, and the entry waits in memory for the disk. The audit found no wrong ledger, but nobody traced those entries.
 - With 13 long faults on four cores, `evict` and `full-hosts` [made no progress for 90 s](ci-lanes.md#what-went-wrong).
 - Of two [storms on one cluster](storm.md#the-third-cluster), the first refused payments for 7 s and the second none. We don't know if the code, the machines or the strands' size made it so.
@@ -65,4 +66,3 @@ All are from reading, unless they say otherwise.
 
 - In [the whole of Payday](payday-after-the-rebuild.md), devices often logged that a transaction in doubt could not be put in the outbox, because its context had ended. The caller gets `unknown_outcome`, with a message that blames the disk. Whether the record is still written afterwards was not checked.
 - There, reads of a balance after a payment ended as `internal`: a few at the peak, and 2,220 of 41,000 in the whole run, overload included. Their messages were not kept.
-- After a leader was killed while a large migration was clearing its old pages, an idle non-voter's `status` once stayed at `clearing` for over 90 s. In a repeat, the voters had finished.

@@ -26,6 +26,6 @@ An export is left as a whole. It looks at its context before it replaces the fil
 **Opening.** A request to the API, and a node's status, health and doctor, first have their strands opened on another goroutine. They wait until their deadline, or 15 s for any one strand. A phone's look-up ends at its timeout.
 The same was built for Go's calls on a dormant strand, and taken out: a trace showed that waking reads no page, only records, as any call may.
 
-**Still open.** Go's `Node.Strand` and `Node.Strands` take no context, and wait for the opening. A fixed limit there would fail a program at every start on a disk that is merely slow to replay its log.
+Go's `Node.Strand` and `Node.Strands` take no context, and wait for the opening. A fixed limit there would fail a program at every start on a disk that is merely slow to replay its log. Timing each read of a page would tell the two apart, but would miss a hang in the log, in Pebble or in opening a file. So each has a twin that takes a context, as in `database/sql`.
 
-**Tests.** `TestAReadOnADiskThatHangsForReadsEndsByItsDeadline`, `TestALargeSortOnAHungDiskEndsWithItsContext` and `TestReadsAndExportsEndByTheirDeadlinesWhilePagesCannotBeRead`. `TestRequestsEndInTimeThoughTheirStrandHangsAsItOpens` covers the opening. `TestLookingUpAStrandInGoEndsOnADiskThatHangsForReads` is expected to fail.
+**Tests.** `TestAReadOnADiskThatHangsForReadsEndsByItsDeadline`, `TestALargeSortOnAHungDiskEndsWithItsContext` and `TestReadsAndExportsEndByTheirDeadlinesWhilePagesCannotBeRead`. `TestRequestsEndInTimeThoughTheirStrandHangsAsItOpens` and `TestLookingUpAStrandInGoEndsOnADiskThatHangsForReads` cover the opening.

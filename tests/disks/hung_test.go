@@ -59,18 +59,22 @@ func TestAStaleReadThatFailsSaysThatItLacksTheDevicesCommit(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/read-hangs-with-the-disk.md.
 func TestLookingUpAStrandInGoEndsOnADiskThatHangsForReads(t *testing.T) {
 	d := testkit.NewTroubled(t, "write")
 	d.Node.Close()
 	var hung atomic.Bool
 	hung.Store(true)
 	d.Node = d.Start(hangingPages(d, &hung))
-	defer time.AfterFunc(3*time.Second, func() { hung.Store(false) }).Stop()
-	_, _ = d.Node.Strand("market") // only when it returns matters
-	if hung.Swap(false) {
-		t.Error(testkit.FaultIsGone)
+	defer time.AfterFunc(time.Minute, func() { hung.Store(false) }).Stop()
+	ctx, cancel := context.WithTimeout(d.Ctx, time.Second)
+	defer cancel()
+	one, all := errOf(d.Node.StrandContext(ctx, "market")), errOf(d.Node.StrandsContext(ctx))
+	if !hung.Swap(false) {
+		t.Fatal("they waited for the disk")
 	}
+	d.Is(one, context.DeadlineExceeded)
+	d.Is(all, context.DeadlineExceeded)
+	must(must(d.Node.StrandContext(d.Ctx, "market")).Query(d.Ctx, strandline.SQL("SELECT 1")))
 }
 
 // Their own files are on the real disk, so the work is held up at its first message instead. The store is idle, and sees no hang by itself.

@@ -165,6 +165,8 @@ func (d *Troubled) Calls() (first, last map[string]func(context.Context) error) 
 		"Node.Resume":           func(c) error { d.Node.Resume(); return nil },
 		"Node.Strand":           func(c) error { return errOf(d.Node.Strand("market")) },
 		"Node.Strands":          func(c) error { d.Node.Strands(); return nil },
+		"Node.StrandContext":    func(ctx c) error { return errOf(d.Node.StrandContext(ctx, "market")) },
+		"Node.StrandsContext":   func(ctx c) error { return errOf(d.Node.StrandsContext(ctx)) },
 		"Node.SyncOnce":         func(ctx c) error { return d.Node.SyncOnce(ctx) },
 		"Node.Forget":           func(c) error { return d.Node.Forget("left") },
 		"Node.Unbar":            func(c) error { return d.Node.Unbar(host.Device()) },
