@@ -45,7 +45,8 @@ func TestANodeStartsThoughItCannotReplaceItsTokenAndDoesSoLater(t *testing.T) {
 	status := func(token string) int {
 		request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, d.server.URL()+"/v1/status", nil))
 		request.Header.Set("Authorization", "Bearer "+token)
-		response := must(http.DefaultClient.Do(request))
+		response, err := http.DefaultClient.Do(request)
+		must(0, err)
 		defer response.Body.Close()
 		return response.StatusCode
 	}
