@@ -16,8 +16,11 @@ import (
 const (
 	// crowdedAt is the wait for a core that counts as a line. A node that keeps up stays well under it.
 	crowdedAt = 5 * time.Millisecond
-	// Lines are counted over about lately, which outlasts a collection, and over justNow, which shows what a move has done.
+	// Lines are counted over about lately, which outlasts a short collection, and over justNow, which shows what a move has done.
 	lately, justNow = 10 * time.Second, 2 * time.Second
+	// A part of a rival's worst spell is held against it for longer, or one that is about to collect would relieve one that
+	// has nearly finished.
+	heldPart, heldFor = 0.5, time.Minute
 	// A leader needs relief if it has a line uneven times as often as its rival, and clearlyOftener more, in thousandths.
 	clearlyOftener = 333
 	// reliefTakes is how long a voter would need for all the work that it sees a leader do, and reliefGap bounds its elections.
@@ -28,8 +31,8 @@ const (
 
 // crowding is the share of its time in which this node has had a line for its cores, as of at.
 type crowding struct {
-	lately, justNow float64
-	at              time.Time
+	lately, justNow, held float64
+	at                    time.Time
 }
 
 // note takes a sample, which stands for up to a second. A node that is looked at less often has had little to do.
@@ -40,12 +43,12 @@ func (c *crowding) note(now time.Time, lag time.Duration) {
 	}
 	c.lately = c.lately*faded(gap, lately) + 1 - faded(crowded, lately)
 	c.justNow = c.justNow*faded(gap, justNow) + 1 - faded(crowded, justNow)
-	c.at = now
+	c.held, c.at = max(c.held*faded(gap, heldFor), heldPart*c.lately), now
 }
 
 func (c *crowding) report(now time.Time) *wire.Crowding {
 	a, b := c.lately*faded(now.Sub(c.at), lately), c.justNow*faded(now.Sub(c.at), justNow)
-	return &wire.Crowding{Least: uint32(1000 * min(a, b)), Most: uint32(1000 * max(a, b))}
+	return &wire.Crowding{Least: uint32(1000 * min(a, b)), Most: uint32(1000 * max(a, b, c.held*faded(now.Sub(c.at), heldFor)))}
 }
 
 // Work is the bytes of the latest entries of one strand or several. The zero Work is none.

@@ -57,3 +57,18 @@ func TestOnlyAVoterWithRoomRelievesALeaderAndOnlyByDegrees(t *testing.T) {
 		}
 	}
 }
+
+// On one core a collection lasts about 7 s, and comes every 30.
+func TestHostsThatCollectInTurnsRelieveOnlyOneThatIsAlwaysShort(t *testing.T) {
+	for _, alwaysShort := range []bool{false, true} {
+		w := newWorld(3, 1)
+		collects := func(place int, at time.Duration) bool {
+			return (at+time.Duration(3-place)*8*time.Second)%(30*time.Second) < 7*time.Second
+		}
+		relieved(w, 100, 30*time.Second, collects)
+		taken := relieved(w, 100, 30*time.Second, func(place int, at time.Duration) bool { return collects(place, at) || alwaysShort && place == 0 })
+		if (taken > 0) != alwaysShort {
+			t.Errorf("%d strands were taken from a leader that was always short: %v", taken, alwaysShort)
+		}
+	}
+}

@@ -3752,7 +3752,7 @@ func (x *Vitals) GetCrowding() *Crowding {
 }
 
 // Crowding is how often work has waited for a node's cores, in thousandths of the time. It is counted over the last
-// two seconds and the last ten, and these are the lesser and the greater.
+// two seconds and the last ten. These are the lesser and the greater, but most falls only slowly below half of its peak.
 type Crowding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Least         uint32                 `protobuf:"varint,1,opt,name=least,proto3" json:"least,omitempty"`
