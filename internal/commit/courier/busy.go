@@ -1,6 +1,8 @@
 package courier
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -84,6 +86,14 @@ func (m *machine) longestQuery(now time.Time) time.Duration {
 		return 0
 	}
 	return now.Sub(m.queries[0].began)
+}
+
+// explainGivingUp adds to a caller's own error that its request was being refused, though only the caller has said when to stop.
+func (m *machine) explainGivingUp(now time.Time, cause error) error {
+	if !m.onlyBusy(now) || errors.Is(cause, failure.ErrClosed) {
+		return cause
+	}
+	return fmt.Errorf("%w: %w", m.errBusy(), cause)
 }
 
 func (m *machine) errBusy() error {

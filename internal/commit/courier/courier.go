@@ -200,7 +200,7 @@ func (c *Courier) query(ctx context.Context, kind queryKind) (*wire.Standing, er
 	}
 	q := &query{kind: kind, request: request{finished: make(chan struct{})}}
 	c.step(func(m *machine, now time.Time) { m.ask(now, q) })
-	err := c.await(ctx, &q.request, func(m *machine, _ time.Time, cause error) { m.dropQuery(q, cause) })
+	err := c.await(ctx, &q.request, func(m *machine, now time.Time, cause error) { m.dropQuery(now, q, cause) })
 	return q.claim, err
 }
 

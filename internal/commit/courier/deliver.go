@@ -3,7 +3,6 @@ package courier
 import (
 	"cmp"
 	"container/list"
-	"fmt"
 	"slices"
 	"time"
 
@@ -416,8 +415,8 @@ func (m *machine) giveUp(now time.Time, d *delivery, cause error) {
 		m.lingering = append(m.lingering, d.orphan)
 		m.expireOrphans(now)
 	}
-	if d.sends == 0 && d.list != nil && m.onlyBusy(now) {
-		cause = fmt.Errorf("%w: %w", m.errBusy(), cause) // it was refused, though only its caller has said when to stop
+	if d.sends == 0 && d.list != nil {
+		cause = m.explainGivingUp(now, cause)
 	}
 	m.end(now, d, cause)
 }

@@ -89,8 +89,8 @@ func (m *machine) reviewQueries(now time.Time) {
 }
 
 // dropQuery ends a query whose caller has gone.
-func (m *machine) dropQuery(q *query, cause error) {
-	m.finish(&q.request, cause)
+func (m *machine) dropQuery(now time.Time, q *query, cause error) {
+	m.finish(&q.request, m.explainGivingUp(now, cause))
 	m.sweepQueries(func(*query) {})
 }
 

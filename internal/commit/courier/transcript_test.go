@@ -131,6 +131,7 @@ func (s *story) play() {
 		"delay":   func() { s.delay = arg(s, "d", time.Duration(0)) },
 		"heard":   func() { s.sender() },
 		"give-up": func() { s.m.giveUp(s.now, s.deliveries[arg(s, "tx", 0)-1], context.Canceled) },
+		"leave":   func() { s.m.dropQuery(s.now, s.m.queries[0], context.Canceled) },
 		"unsent": func() {
 			lane := map[bool]link.Lane{false: link.Early, true: link.Steady}[s.line.HasArg("steady")]
 			s.unsent[[2]int{int(s.voter(s.line.CmdArgs[0].Key)[0]), int(lane)}] = arg(s, "n", 0)

@@ -19,7 +19,6 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/collector"
-	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/rig"
@@ -73,7 +72,7 @@ func (p *Part) Count(what string, err error) {
 	if err == nil {
 		p.tally.add(what + ".done")
 	} else {
-		p.tally.add(what + "." + string(failure.From(err).Code))
+		p.tally.add(what + "." + string(load.CodeOf(err)))
 	}
 }
 

@@ -118,16 +118,23 @@ func classify(err error) (Outcome, failure.Code) {
 	if err == nil {
 		return Committed, ""
 	}
-	switch code := failure.From(err).Code; {
-	case code == failure.Rejected:
+	switch code := CodeOf(err); code {
+	case failure.Rejected:
 		return Declined, ""
-	case code != failure.UnknownOutcome && code != failure.Internal:
-		return Refused, code
-	case errors.Is(err, context.DeadlineExceeded):
-		return Unknown, errTimeout
-	default:
+	case failure.UnknownOutcome, failure.Internal, errTimeout:
 		return Unknown, code
+	default:
+		return Refused, code
 	}
+}
+
+// CodeOf names a failure. A caller's own deadline has no code, and must not pass for a fault of the node's.
+func CodeOf(err error) failure.Code {
+	code := failure.From(err).Code
+	if (code == failure.UnknownOutcome || code == failure.Internal) && errors.Is(err, context.DeadlineExceeded) {
+		return errTimeout
+	}
+	return code
 }
 
 // Statements returns a payment as relative updates and an insert.
