@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -45,6 +46,25 @@ func Tolerance(wait time.Duration) time.Duration { return wait + wait/4 + timing
 
 // ClearlyLonger reports whether one wait is beyond the [Tolerance] of another.
 func ClearlyLonger(wait, than time.Duration) bool { return wait > Tolerance(than) }
+
+// StallFilter tells a long path from a machine that has stood still, at either end or between. A stall holds up only the
+// packets that were on their way, so a far longer round trip than the last counts once another has begun after it.
+// The zero value is ready to use.
+type StallFilter struct {
+	// doubtedAt is when the first of the latest such round trips ended.
+	doubtedAt time.Time
+}
+
+// Believes takes a round trip that has just ended, and what was expected of it, or zero. One that is too short to hold
+// a resend up for long always counts.
+func (f *StallFilter) Believes(now time.Time, trip, expected time.Duration) bool {
+	if trip <= max(timing.MaxResendGap, 2*expected) {
+		f.doubtedAt = time.Time{}
+		return true
+	}
+	f.doubtedAt = cmp.Or(f.doubtedAt, now)
+	return now.Sub(f.doubtedAt) >= trip
+}
 
 const (
 	// A round trip that follows a pause of delayMemory counts for as much as all before it.

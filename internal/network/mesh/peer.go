@@ -60,7 +60,9 @@ type peer struct {
 	flags session.Flags
 	stamp uint64
 	delay time.Duration
-	facts facts
+	// stalls is for the round trips of visits.
+	stalls link.StallFilter
+	facts  facts
 	// otherVersion is the version that the peer is said to speak, and otherVersionAt when that was last said.
 	// It is forgotten once the peer is heard, is not at its relays, or leaves a call unanswered.
 	otherVersion   uint8

@@ -91,6 +91,9 @@ func (p *peer) takeFromVisit(now time.Time, greeting session.Greeting, message *
 }
 
 func (p *peer) noteTrip(now time.Time, trip time.Duration) {
+	if !p.stalls.Believes(now, trip, p.delay) {
+		return
+	}
 	p.delay = max(trip, time.Microsecond)
 	p.facts.delay.Store(int64(p.delay))
 	p.facts.measured.set(p.mesh.began, now)

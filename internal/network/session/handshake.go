@@ -262,8 +262,7 @@ func (s *Session) Connect(now time.Time, h *Handshake) {
 	out := s.senders[Urgent]
 	for _, p := range out.flying {
 		if !s.flight.repeated {
-			out.trip.add(max(now.Sub(p.at), time.Microsecond))
-			s.meter.Time(now, out.trip.latest)
+			out.time(now, max(now.Sub(p.at), time.Microsecond))
 		}
 		for _, c := range p.chunks {
 			if h.Fresh {

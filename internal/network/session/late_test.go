@@ -63,3 +63,40 @@ func TestAQuorumResendsLittleToAPeerThatHasDied(t *testing.T) {
 		t.Log(resent, "bytes were resent")
 	}
 }
+
+func TestAStallDoesNotPutOffTheNextResend(t *testing.T) {
+	for _, earlier := range []int{0, 20} { // with none, the stall is the path's first round trip
+		p := connect(1)
+		p.a.Rerouted(p.now, true)
+		p.chat(earlier)
+		usual := p.delay
+		p.delay = 3 * time.Second
+		p.send(p.a, link.Message{Lane: link.Urgent, Data: []byte("held up")})
+		p.run(0)
+		p.delay, p.loss = usual, 1 // the resends would have been held up with it
+		p.run(3*time.Second - time.Millisecond)
+		p.loss = 0
+		p.run(time.Second)
+
+		p.loss, p.b.got = 1, nil
+		p.send(p.a, link.Message{Lane: link.Urgent, Data: []byte("lost once")})
+		p.run(10 * time.Millisecond)
+		p.loss = 0
+		if p.run(300 * time.Millisecond); len(p.b.got) != 1 {
+			t.Errorf("after %d messages and a stall, a lost one is resent only after %v", earlier, p.a.senders[Urgent].trip.timeout())
+		}
+	}
+}
+
+func TestAPathThatIsLongForTwoRoundTripsIsBelieved(t *testing.T) {
+	p := connect(1)
+	p.a.Rerouted(p.now, true)
+	p.delay = 1500 * time.Millisecond
+	for range 2 {
+		p.send(p.a, link.Message{Lane: link.Urgent, Data: []byte("far")})
+		p.run(10 * time.Second)
+	}
+	if timeout, delay := p.a.senders[Urgent].trip.timeout(), p.a.Estimate().Delay; min(timeout, delay) < 2*p.delay {
+		t.Errorf("it resends after %v, and takes the round trip for %v", timeout, delay)
+	}
+}

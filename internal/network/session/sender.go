@@ -72,6 +72,7 @@ type sender struct {
 	flying  []sentPacket // oldest first
 	bytes   int
 	trip    roundTrip
+	stalls  link.StallFilter
 	window  window
 	// meter, unless nil, is told of each round trip and each packet's fate.
 	meter *link.Meter
@@ -230,10 +231,9 @@ func (s *sender) acknowledge(now time.Time, a *ack) bool {
 	}
 	s.timerFrom, s.timeouts, s.spare = now, 0, 0
 	if newest.trip > 0 {
-		s.trip.add(newest.trip)
+		s.time(now, newest.trip)
 	}
 	if s.meter != nil && newest.trip > 0 {
-		s.meter.Time(now, newest.trip)
 		s.meter.Count(now, keptFrom, 0)
 	}
 	s.findLosses(now)
@@ -248,6 +248,17 @@ func (s *sender) acknowledge(now time.Time, a *ack) bool {
 		s.budget.measured(now, newest, newest.trip-s.window.base.trip(), &s.witness)
 	}
 	return true
+}
+
+// time takes a round trip that has just ended. A stall says nothing of when to resend, but counts against a route that has been measured.
+func (s *sender) time(now time.Time, trip time.Duration) {
+	believed := s.stalls.Believes(now, trip, s.trip.smoothed)
+	if believed {
+		s.trip.add(trip)
+	}
+	if s.meter != nil && (believed || !s.meter.At.IsZero()) {
+		s.meter.Time(now, trip)
+	}
 }
 
 // tripOf takes the time for which the peer held an acknowledgement off a packet's wait. That may be seconds, by a clock
