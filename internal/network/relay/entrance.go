@@ -17,6 +17,8 @@ import (
 const (
 	// streamBytes is about what TCP and TLS send before the first packet.
 	streamBytes = 3000
+	// visitBytes is about what relays send for a payment that is in time.
+	visitBytes = 4000
 	// However full it is, the relay lets one device in for so many bytes of its cap. A visit that is late costs ten times as
 	// much as one in time, and voters may leave visitors a seventh of the link.
 	bytesPerLeastTurn = 128 << 10
@@ -52,14 +54,19 @@ func (s *shaper) isLate() bool {
 	return s.pace.Late()
 }
 
-// takeTurn reports whether the link has room for one more visit.
+// takeTurn reports whether the link has room for one more visit. The pace sinks while a queue stands, and takes seconds to
+// rise again. So a link that has been idle for as long as a visit would use it has room, whatever the pace.
 func (s *shaper) takeTurn(now time.Time, yields bool) bool {
 	s.refill(now)
 	wait := s.crowdWait()
-	if s.pace.Observe(now, wait); yields {
-		return (!s.pace.Pressed() || wait < pace.Target) && s.pace.TakeSpare()
+	switch s.pace.Observe(now, wait); {
+	case !yields && s.pace.Take(), yields && (!s.pace.Pressed() || wait < pace.Target) && s.pace.TakeSpare():
+		return true
+	case s.unused >= visitBytes && wait < pace.Target:
+		s.unused -= visitBytes
+		return true
 	}
-	return s.pace.Take()
+	return false
 }
 
 // admits decides on a packet. If it refuses, it reports whether to say so, which it does once for a flight.

@@ -35,7 +35,9 @@ type shaper struct {
 	mu       sync.Mutex
 	credit   float64
 	creditAt time.Time
-	classes  [hop.Classes]classQueue
+	// unused is how many bytes of the cap have just gone to waste.
+	unused  float64
+	classes [hop.Classes]classQueue
 	// clock is the service so far, by weight, of the class that was served last.
 	clock float64
 	// pace is that at which devices are let in.
@@ -74,7 +76,9 @@ func wireSize(f *hop.Frame) int { return datagram.Overhead + hop.DownHeader + f.
 func (s *shaper) refill(now time.Time) {
 	if now.After(s.creditAt) {
 		burst := max(s.rate*(4*timing.Granularity).Seconds(), 4*datagram.MaxSize)
-		s.credit, s.creditAt = min(burst, s.credit+s.rate*now.Sub(s.creditAt).Seconds()), now
+		credit := s.credit + s.rate*now.Sub(s.creditAt).Seconds()
+		s.unused = min(s.unused+max(credit-burst, 0), visitBytes+s.rate*timing.CappedQueue.Seconds()/4)
+		s.credit, s.creditAt = min(burst, credit), now
 	}
 }
 

@@ -208,3 +208,30 @@ func TestAReaderSendsWhatHasWaitedForTheCapThoughTheTimerNeverRuns(t *testing.T)
 		}
 	})
 }
+
+// The pace has sunk to its least behind a standing queue. Those who were turned away meanwhile come back, and yield.
+func TestALinkThatHasDrainedLetsInThoseWhoComeBack(t *testing.T) {
+	const rate, gap = 125_000, 10 * time.Millisecond
+	s, now := newShaper(rate, func(hop.Class) {}), time.Now()
+	admitted := func(while time.Duration, floods int) (visits int) {
+		for end := now.Add(while); now.Before(end); now = now.Add(gap) {
+			for i := range floods {
+				s.pass(now, guestOf(0, 0), guestOf(i+1, i+1), &hop.Frame{Class: hop.Live, Body: make([]byte, 500)}, nil)
+			}
+			if s.release(now, nil); s.takeTurn(now, true) {
+				visits++
+			}
+		}
+		return visits
+	}
+	admitted(time.Second, 20)
+	if visits := admitted(5*time.Second, 20); visits > 0 {
+		t.Errorf("a full link let %d in", visits)
+	}
+	for !s.isEmpty() {
+		admitted(gap, 0)
+	}
+	if visits, room := admitted(500*time.Millisecond, 0), rate/visitBytes/2; visits < room-1 || visits > 2*room {
+		t.Errorf("an idle link let %d in, and had room for %d", visits, room)
+	}
+}
