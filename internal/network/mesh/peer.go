@@ -137,6 +137,7 @@ func (p *peer) spendAllowance(now time.Time) bool {
 
 // serve sends what is due, and says when to come back.
 func (p *peer) serve(now time.Time) {
+	at := p.releaseVisit(now)
 	if p.dropUnawaited(now); p.queue.Len(now) > 0 {
 		p.ensureSession(now)
 	}
@@ -144,11 +145,11 @@ func (p *peer) serve(now time.Time) {
 		return
 	}
 	draining := p.isDraining(now)
-	var at time.Time
-	if now.Before(p.rideBy) {
-		at = p.rideBy
+	awaitsRide := now.Before(p.rideBy)
+	if awaitsRide {
+		at = timing.Earlier(at, p.rideBy)
 	}
-	p.queue.HoldOrdered(draining || !at.IsZero())
+	p.queue.HoldOrdered(draining || awaitsRide)
 	var circuits [maxCircuits]*circuit // serving one may close it
 	for _, c := range circuits[:copy(circuits[:], p.circuits)] {
 		at = timing.Earlier(at, c.serve(now))

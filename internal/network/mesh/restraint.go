@@ -217,15 +217,31 @@ func (p *peer) restrain(now time.Time) bool {
 	return r.held
 }
 
-// restrainVisit reports whether a visit's letters must stay back. The courier asks for them again, if somebody still waits.
+// restrainVisit reports whether a visit's letters must stay back. They are then due as the wait ends, since the courier's
+// next repeat may be a second later.
 func (p *peer) restrainVisit(now time.Time) bool {
 	until, instead := p.heldUntil(now)
 	if instead != nil {
 		p.restraint.detoured = true
 		p.visit.at, p.restraint.by, p.restraint.since, p.restraint.waitUntil = instead, instead, now, time.Time{}
 	}
-	p.visit.restsUntil = until
-	return !until.IsZero()
+	if p.visit.restsUntil, p.visit.held = until, !until.IsZero(); p.visit.held {
+		p.mesh.schedule.now(p)
+	}
+	return p.visit.held
+}
+
+// releaseVisit sends the letters whose wait has ended, and returns when that will be.
+func (p *peer) releaseVisit(now time.Time) time.Time {
+	v := p.visit
+	if v != nil && v.held && !now.Before(v.restsUntil) {
+		v.held = false
+		p.repeat(now)
+	}
+	if v == nil || !v.held {
+		return time.Time{}
+	}
+	return v.restsUntil
 }
 
 // dropUnawaited ends the pursuit of a peer that is absent, silent or busy, once nobody waits for what there is to send it.

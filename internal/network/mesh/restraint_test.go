@@ -207,3 +207,18 @@ func TestAVisitorThatFullRelaysIgnoreWaitsAndTriesNothingElse(t *testing.T) {
 		p.within(time.Second, p.probe())
 	})
 }
+
+func TestALetterThatWasHeldLeavesAsTheWaitEnds(t *testing.T) {
+	inParish(t, func(p *parish) {
+		const wait = 700 * time.Millisecond
+		p.probe()
+		p.phone.fromRelay(p.home(), hop.Frame{Type: hop.TypeWait, Device: p.hub.id, Body: hop.WaitBody(wait)})
+		p.phone.Send(p.hub.id, link.Message{Lane: link.Urgent, Letter: true, Data: []byte("?payment")})
+		if time.Sleep(wait); len(p.phone.echoes) != 0 {
+			p.Error("it did not wait")
+		}
+		if time.Sleep(2 * oneTrip); len(p.phone.echoes) != 1 {
+			p.Error("it waits for a repeat as well")
+		}
+	})
+}

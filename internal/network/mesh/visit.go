@@ -33,10 +33,11 @@ type visit struct {
 	began           time.Time
 	// sentAt is when a packet last left, and silentSince when the first did that no reply has followed.
 	sentAt, silentSince time.Time
-	// restsUntil is when a relay's word next lets a packet leave.
-	restsUntil time.Time
 	// silences counts the repeats since then.
 	silences int
+	// restsUntil is when a relay's word next lets a packet leave, and held says that one is waiting for that.
+	restsUntil time.Time
+	held       bool
 	// asking says that no message has come since the latest new letter, and timed that its reply will show the round trip.
 	asking, timed bool
 	// givenUp says that a call is being made instead. The visit sends nothing then, unless its first reply was only late.
