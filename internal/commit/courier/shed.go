@@ -15,6 +15,8 @@ import (
 const (
 	// No line stands before its oldest has waited timing.BurstWait. In one that does, each waits only standingWait.
 	standingWait = 50 * time.Millisecond
+	// A line of fewer than shortLine is soon served.
+	shortLine = 2 * freeBurst
 	// A line that has stood for lastingAfter proves an overload.
 	lastingAfter = 1500 * time.Millisecond
 	// A growing line of more than floodLine stands in half the time, or its first refusals would be late.
@@ -71,7 +73,7 @@ func (m *machine) refusal(now, deadline time.Time) error {
 	if now.Before(m.turnedAwayUntil) && !outlastsCrowd(now, deadline) {
 		return m.errCrowded(now)
 	}
-	enough := max(2*freeBurst, int(m.window.size)/4)
+	enough := max(shortLine, int(m.window.size)/4)
 	if !m.stands(now) || !m.proven(now, now) || m.line.Len() < enough || now.Sub(deliveryAt(m.line.Front()).began) < standingWait/5 {
 		return nil
 	}
@@ -87,7 +89,7 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 		m.end(now, d, m.errTooFast())
 		return true
 	}
-	at, standing := d.began.Add(standingWait), m.stands(now)
+	at, standing := d.began.Add(m.waitInStandingLine(now)), m.stands(now)
 	if m.window.congestedSince.IsZero() && (!standing || m.line.Len() < freeBurst) && !m.outrunsWindow(now) && !m.isLeftInFlood(now, d) {
 		return false
 	}
@@ -109,6 +111,15 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 	}
 	m.end(now, d, m.refuseFromLine(now))
 	return true
+}
+
+// waitInStandingLine is longer for a few callers whose leader has room. Only the way is late then, as in others' crowd at
+// a relay, and a caller that is refused at once would spend all its tries before the verdict that lets it go.
+func (m *machine) waitInStandingLine(now time.Time) time.Duration {
+	if m.line.Len() < shortLine && m.window.newest.queue <= timing.QueueTarget/2 && now.Sub(m.heldUntil) > freshFor {
+		return timing.BurstWait
+	}
+	return standingWait
 }
 
 // isLeftInFlood reports whether a delivery is being passed over, amid a flood that the leader has told of. The newer ones'
