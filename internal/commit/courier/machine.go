@@ -163,11 +163,11 @@ func (m *machine) due(now, at time.Time) bool {
 	if !now.Before(at) {
 		return true
 	}
-	m.reviewAt = earliest(m.reviewAt, task.Later(at, now.Add(reviewGap)))
+	m.reviewAt = timing.Earlier(m.reviewAt, task.Later(at, now.Add(reviewGap)))
 	return false
 }
 
-func (m *machine) wakeBy(at time.Time) { m.wake = earliest(m.wake, at) }
+func (m *machine) wakeBy(at time.Time) { m.wake = timing.Earlier(m.wake, at) }
 
 // measureDelay goes by the leader and the nearest majority, so one distant voter slows nothing down.
 // It is capped, since a figure from a bad spell mustn't use up a whole search.
@@ -191,7 +191,7 @@ func (m *machine) measureDelay() {
 // its relay is a majority, and is likely to lead soon, so the search counts from when that last said so.
 func (m *machine) searchEnds(began time.Time) time.Time {
 	if m.relayAwaitedAt.After(began) {
-		began = earliest(m.relayAwaitedAt, began.Add(timing.Pursuit-timing.Search))
+		began = timing.Earlier(m.relayAwaitedAt, began.Add(timing.Pursuit-timing.Search))
 	}
 	return began.Add(timing.Search)
 }
@@ -242,12 +242,4 @@ func (m *machine) forget() {
 			d.checkAt, m.reviewAt = m.born, m.born
 		}
 	})
-}
-
-// earliest takes the zero time to mean never.
-func earliest(a, b time.Time) time.Time {
-	if a.IsZero() || !b.IsZero() && b.Before(a) {
-		return b
-	}
-	return a
 }

@@ -285,7 +285,7 @@ func (m *machine) introduce(now time.Time, d ids.Device) {
 
 func (m *machine) sendRound(now time.Time, targets []ids.Device, need wire.Probe_Need) round {
 	m.lookUpIfLost(now, need)
-	m.unansweredSince = earliest(m.unansweredSince, now)
+	m.unansweredSince = timing.Earlier(m.unansweredSince, now)
 	return m.sendProbes(now, targets, need)
 }
 

@@ -134,7 +134,7 @@ func (w *window) room(now time.Time) (n int, next time.Time) {
 		size = min(size, 1)
 	}
 	if n, next = max(int(size)-w.used, 0), w.freeAt; size < 1 && w.used == 0 {
-		next = earliest(next, w.sentAt.Add(time.Duration(float64(w.newest.total())/size)))
+		next = timing.Earlier(next, w.sentAt.Add(time.Duration(float64(w.newest.total())/size)))
 	}
 	if !now.Before(next) {
 		n = max(n, 1)
@@ -192,7 +192,7 @@ func (w *window) take(now time.Time) {
 		w.movedAt = now
 	}
 	w.period.mostUsed, w.sentAt = max(w.period.mostUsed, w.used), now
-	w.freeAt = earliest(task.Later(w.freeAt, now.Add(-(freeBurst-1)*freeEvery)), now).Add(freeEvery)
+	w.freeAt = timing.Earlier(task.Later(w.freeAt, now.Add(-(freeBurst-1)*freeEvery)), now).Add(freeEvery)
 }
 
 func (w *window) free(now time.Time) { w.used, w.movedAt = w.used-1, now }
@@ -304,5 +304,5 @@ func since(began, now time.Time, holds bool) time.Time {
 	if !holds {
 		return time.Time{}
 	}
-	return earliest(began, now)
+	return timing.Earlier(began, now)
 }
