@@ -108,3 +108,9 @@ func TestAnImpatientPayerStaysInDoubtAfterARefusal(t *testing.T) {
 		}
 	})
 }
+
+func TestACallersDeadlineIsNoFaultOfTheNodes(t *testing.T) {
+	if code := CodeOf(context.DeadlineExceeded); code != errTimeout {
+		t.Errorf("it counts as %s", code)
+	}
+}

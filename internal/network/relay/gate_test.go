@@ -335,7 +335,7 @@ func TestAFullLinkDoesNotCallADeadHostSlow(t *testing.T) {
 	})
 }
 
-// fill has the link's pace admit nobody for a moment.
+// fill has the link admit nobody for a moment.
 func (r *rig) fill() {
 	r.shaper.mu.Lock()
 	defer r.shaper.mu.Unlock()
@@ -344,6 +344,8 @@ func (r *rig) fill() {
 	}
 	for r.shaper.pace.Take() {
 	}
+	r.shaper.refill(time.Now())
+	r.shaper.unused = 0
 }
 
 func TestAFullLinkSpendsNoRefusalOnThoseWhoComeBack(t *testing.T) {
