@@ -158,7 +158,7 @@ func TestAStallIsNotTakenForAVisitsRoundTrip(t *testing.T) {
 	inParish(t, func(p *parish) {
 		p.SetLink(phoneHost(0), packetnet.Link{Delay: 2 * time.Second})
 		p.phone.Send(p.hub.id, link.Message{Letter: true, Data: []byte("?probe")})
-		time.Sleep(time.Millisecond)
+		time.Sleep(2 * timing.EchoGap)
 		p.SetLink(phoneHost(0), packetnet.Link{Delay: phoneDelay})
 		<-p.phone.echoes
 		p.within(link.RepeatAfter(0), link.RepeatAfter(p.phone.Delay(p.hub.id)))
