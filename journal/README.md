@@ -206,6 +206,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Letters](letters.md)
 - [Relays admit whole visits](admission.md)
 - [What fills a relay's link when payments don't](full-links.md)
+- [Who misses after a crowd, and two other faults of the edge](after-a-crowd.md)
 - [Payday: a million members](payday.md)
 - [The baseline](baseline.md)
 - [Measurements of the first release](first-release-measurements.md)

@@ -867,3 +867,9 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | `TestAReplyToASlowPhoneHoldsUpNoOtherMembersRead` was expected to fail, and now demands the same read | PENDING |
 | `TestLookingUpAStrandInGoEndsOnADiskThatHangsForReads` was expected to fail. It now demands that `StrandContext` and `StrandsContext` end by a deadline while the disk hangs. `Node.Strand` has none, and still waits. `TestEveryCallEndsByItsDeadlineWhateverTheDiskDoes` calls both too | PENDING |
 | The script `operator/read-only-start-fails-if-its-port-is-taken` passed, and is replaced by `TestANodeStartsThoughItCannotReplaceItsTokenAndDoesSoLater`, in which a folder stands in the token's way | PENDING |
+
+### After a crowd
+
+| Change | Verdict |
+|---|---|
+| The helper `fill` of `TestAFullLinkSpendsNoRefusalOnThoseWhoComeBack` also leaves none of the cap unused. It had only used up the pace, on a link that was idle, and [such a link now lets visitors in](after-a-crowd.md#the-misses). Its demands are the same | PENDING |

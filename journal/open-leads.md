@@ -65,4 +65,3 @@ All are from reading, unless they say otherwise.
 ## From all of Payday, and from large migrations
 
 - In [the whole of Payday](payday-after-the-rebuild.md), devices often logged that a transaction in doubt could not be put in the outbox, because its context had ended. The caller gets `unknown_outcome`, with a message that blames the disk. Whether the record is still written afterwards was not checked.
-- There, reads of a balance after a payment ended as `internal`: a few at the peak, and 2,220 of 41,000 in the whole run, overload included. Their messages were not kept.

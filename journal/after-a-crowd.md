@@ -1,0 +1,53 @@
+# Who misses after a crowd, and two other faults of the edge
+
+**Decision:** an idle link lets visitors in whatever its pace, a held letter leaves as its wait ends, and a few callers behind a late way wait 400 ms for their verdicts. A stall is not taken for a round trip.
+
+## Method
+
+CI's `pulse` offers 120 payments a second to three relays of 1 Mbit/s, and then 20. One or two of the next 92 [sometimes missed](full-links.md#a-first-reply-no-longer-proves-udp).
+A patch that was not kept logged each phone's frames, waits and tries, and each turn at a relay. Runs shared four cores of a busy machine, two or three at a time.
+Four at a time starved the devices' process for up to 7 s. All twelve such runs but one missed 6% or more, before and after these changes, so they say nothing of them.
+
+## The misses
+
+| Cause | How it showed | Now |
+|---|---|---|
+| A relay's pace sinks while its queue stands, and takes 2 s to rise | With no wait at all, relays that can carry 30 a second let in 6 to 15, and barred those who came back. One payment was barred five times, and took 5.3 s | Each 4 kB of the cap that goes unused lets one in. By itself, in the unit test, about 15 come in during the first half second |
+| A held letter left only at the courier's next repeat, and those are a second apart | A wait of 1.1 s lasted 2, so a payer had three or four looks in 6 s | It leaves as the wait ends. By arithmetic a look comes every 1.2 s, and not every 1.6 |
+| The busiest strand's phones refused their own payments | Each has a line of two or three. Once that stood, a try was refused after 50 ms, so all three were spent before the next verdict. Such refusals outlasted the crowd in three runs of ten, and caused the only miss that we caught on quiet cores | A line of under eight waits 400 ms, unless the leader has a queue or has refused |
+
+We had expected the first two to be the whole cause. They only made payments slow: none of six runs without them missed. The third hid in the records, where a miss counts as 5 s however soon it came.
+One run each of the first two changes alone could not be told from the others.
+
+**What is left.** Phones that pay several times a second can still build a line of eight while their process stalls for 200 ms, and then refuse a payment or two after the crowd.
+
+## A stall passed for a round trip
+
+A device that stood still for 3 s took that for its path, and [resent its next lost packet after 4 s](fewer-bytes.md#what-a-second-reader-broke). A stall in the middle of a session did the same, through the variation.
+
+| Option | Why not, or why |
+|---|---|
+| Take off the time that a packet lay in the socket | It misses a stall of the relay, or one before a packet leaves |
+| Cap the wait at 1 s | A path that is truly longer would get everything twice, for good |
+| **Believe a far longer round trip once another has begun after it** | A stall holds up only what was on its way. A path that is truly long pays one more round trip of early resends |
+
+Stalls still count against a route that has been measured, since routes are chosen by their worst waits. Stalls that follow one another are believed.
+
+## Reads that ended as `internal`
+
+The message was `context deadline exceeded`, after the lab's own 5 s. It has no code, and the lab gave it the default one. No interface had called it `internal`: HTTP says `overloaded`, and `mobile` says `timeout`.
+The lab now counts a timeout. A fresh read that was waiting for busy voters also gives `overloaded` beside its caller's error, as a write did already. We saw two such reads at small scale, and take the 2,220 of the whole run for the same.
+
+## With a host and a relay dead
+
+One run of `payday --scale 0.008 --market-size 100 --load 4 --relays 3 --cap-mbit 12.8`, with idle hosts, had a p99 of 306 ms before the deaths and 695 during them.
+
+| Payments | Share | Their wait, ms |
+|---|--:|--:|
+| Met neither death | 68% | Under 320 |
+| Met the dead relay, which costs a repeat of 200 ms, or an election | 27% | 320 to 520 |
+| Met both, or also lost a packet | 5% | 520 to 760 |
+| Came from a phone that was still awake, whose visits each found the relay dead in turn | 0.4% | 830 to 930 |
+
+So the edge accounts for under a second. The slice's 1.9 s was [with one seed, whose deaths began before its peak had recovered](slices.md#payday---slice-at-6160112a), on hosts at 0.8 of their core. We take the rest for their queues, and did not reproduce it.
+A slice's strands are paid so seldom that over half of its payments meet one death or the other, so its median is an election's. At full size a seventh do. **Nothing here mends either figure.** A first letter by two relays would, for 760 bytes more on every payment.
