@@ -575,8 +575,12 @@ func (x *Lineage) GetMarkedAt() [][]byte {
 type Ending struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The salt that ended.
-	Salt          uint64       `protobuf:"fixed64,1,opt,name=salt,proto3" json:"salt,omitempty"`
-	Cause         Ending_Cause `protobuf:"varint,2,opt,name=cause,proto3,enum=strandline.wire.Ending_Cause" json:"cause,omitempty"`
+	Salt  uint64       `protobuf:"fixed64,1,opt,name=salt,proto3" json:"salt,omitempty"`
+	Cause Ending_Cause `protobuf:"varint,2,opt,name=cause,proto3,enum=strandline.wire.Ending_Cause" json:"cause,omitempty"`
+	// That of the run which ended it.
+	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// All the evidence was from before an earlier ending had shown the disk to be old, so it has lost nothing since.
+	OldNews       bool `protobuf:"varint,4,opt,name=old_news,json=oldNews,proto3" json:"old_news,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +627,20 @@ func (x *Ending) GetCause() Ending_Cause {
 		return x.Cause
 	}
 	return Ending_RIVALLED
+}
+
+func (x *Ending) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Ending) GetOldNews() bool {
+	if x != nil {
+		return x.OldNews
+	}
+	return false
 }
 
 // Attendance answers a roll call.
@@ -1037,10 +1055,14 @@ const file_strandline_wire_witness_proto_rawDesc = "" +
 	"\x06folder\x18\x10 \x01(\x06R\x06folder\x12\x16\n" +
 	"\x06unused\x18\x11 \x01(\bR\x06unused\x12!\n" +
 	"\fmoved_before\x18\x12 \x03(\x06R\vmovedBefore\x12\x1b\n" +
-	"\tmarked_at\x18\x13 \x03(\fR\bmarkedAt\"\x96\x01\n" +
+	"\tmarked_at\x18\x13 \x03(\fR\bmarkedAt\"\xd1\x01\n" +
 	"\x06Ending\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\x06R\x04salt\x123\n" +
-	"\x05cause\x18\x02 \x01(\x0e2\x1d.strandline.wire.Ending.CauseR\x05cause\"C\n" +
+	"\x05cause\x18\x02 \x01(\x0e2\x1d.strandline.wire.Ending.CauseR\x05cause\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x19\n" +
+	"\bold_news\x18\x04 \x01(\bR\aoldNews\"C\n" +
 	"\x05Cause\x12\f\n" +
 	"\bRIVALLED\x10\x00\x12\r\n" +
 	"\tOVERTAKEN\x10\x01\x12\f\n" +

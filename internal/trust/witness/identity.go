@@ -57,6 +57,12 @@ var causes = map[wire.Ending_Cause]Fate{
 	wire.Ending_RIVALLED:    {Change: store.Replaced, Rivalled: true},
 }
 
+func fateAfter(e *wire.Ending) Fate {
+	f := causes[e.GetCause()]
+	f.Intact = f.Intact || e.GetOldNews()
+	return f
+}
+
 // FateOf says what has happened to the node's history since [Witness.Disk] returned disk.
 func (w *Witness) FateOf(disk uint64) Fate {
 	self := w.self.Load()
@@ -65,7 +71,7 @@ func (w *Witness) FateOf(disk uint64) Fate {
 		if files != store.Replaced {
 			break
 		}
-		f := causes[ending.GetCause()]
+		f := fateAfter(ending)
 		fate = Fate{max(fate.Change, f.Change), fate.Rivalled || f.Rivalled, fate.Intact && f.Intact, fate.Spared && f.Spared, fate.Unmarked || f.Unmarked}
 		files = w.disk.ChangeSince(disk ^ ending.GetSalt())
 	}
@@ -153,7 +159,7 @@ func (w *Witness) end(cause wire.Ending_Cause) {
 		}
 		next.Endings = next.GetEndings()[1:]
 	}
-	next.Endings = append(next.Endings, &wire.Ending{Salt: self.salt, Cause: cause})
+	next.Endings = append(next.Endings, &wire.Ending{Salt: self.salt, Cause: cause, Generation: w.generation})
 	w.self.Store(&identity{ids.Nonce(), next})
 }
 
@@ -166,6 +172,15 @@ type evidence struct {
 	rival bool
 	// present says that it may bear on the present id, though this run has changed that already.
 	present bool
+	// generation is that of the run which left a mark, if that is all the evidence.
+	generation uint64
+}
+
+// isOldNews reports whether evidence is of a run from before one that has found the disk old. A relay that was down keeps such a mark.
+func (w *Witness) isOldNews(e evidence) bool {
+	return e.generation != 0 && slices.ContainsFunc(w.lineage().GetEndings(), func(earlier *wire.Ending) bool {
+		return !fateAfter(earlier).Intact && e.generation < earlier.GetGeneration()
+	})
 }
 
 // mayDescend reports whether a run may be that of a copy which was made during this one.
@@ -191,7 +206,7 @@ func (w *Witness) endFor(e evidence) bool {
 		cause = wire.Ending_RIVALLED
 	}
 	w.disownedAt.Store(max(w.disownedAt.Load(), e.counter))
-	ends := !w.disowned || e.present
+	ends, oldNews := !w.disowned || e.present, w.isOldNews(e)
 	if ends {
 		w.disowned = true
 		w.promised.Store(false)
@@ -203,6 +218,10 @@ func (w *Witness) endFor(e evidence) bool {
 			}
 		})
 	}
+	w.amend(func(l *wire.Lineage) { // any other evidence in this run takes that back
+		last := l.GetEndings()[len(l.GetEndings())-1]
+		last.OldNews = oldNews && (ends || last.GetOldNews())
+	})
 	w.mu.Unlock()
 	if ends {
 		w.log.Warn("this device's disk is older than it has been seen to be; it will catch up before it votes or answers", "witness", e.witness)

@@ -150,3 +150,32 @@ func TestTheMarksOfAnEarlierVersionThatRanInBetweenAreOnesOwn(t *testing.T) {
 		t.Fatal("the disk takes itself for an old one")
 	}
 }
+
+// A relay that was down keeps the mark of a lost future, and shows it to the run after the one that mended the disk.
+func TestAMarkOfARollbackThatWasMendedCostsNoStaleRead(t *testing.T) {
+	for name, c := range map[string]struct {
+		found func(*Witness)
+		// marks are the generations that the next run is shown, less that of the run which found it.
+		marks  []int64
+		intact bool
+	}{
+		"a mark from before":            {earlierStamp, []int64{-1, -2}, true},
+		"one of the run that found it":  {earlierStamp, []int64{0}, false},
+		"both":                          {earlierStamp, []int64{-1, 0}, false},
+		"both, the other way round":     {earlierStamp, []int64{0, -1}, false},
+		"no rollback had yet been seen": {marksLost, []int64{-1}, false},
+	} {
+		fs := vfs.NewCrashableMem()
+		first := open(t, fs)
+		c.found(first)
+		must(t, first.raise())
+		next := open(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+		disk := next.Disk()
+		for _, later := range c.marks {
+			markOf(next, first.generation+uint64(later))
+		}
+		if got, want := next.FateOf(disk), (Fate{Change: store.Replaced, Spared: true, Intact: c.intact}); got != want {
+			t.Errorf("%s: got %+v, want %+v", name, got, want)
+		}
+	}
+}

@@ -54,7 +54,7 @@ func (w *Witness) judge(mark *wire.Mark, lineage uint64) {
 	})
 	w.mu.Unlock()
 	if !own {
-		w.disown(evidence{witness: "a relay", counter: mark.GetCounter()})
+		w.disown(evidence{witness: "a relay", counter: mark.GetCounter(), generation: mark.GetGeneration()})
 	}
 }
 
