@@ -65,6 +65,8 @@ The rows that don't fit one program go ahead in parts of 4 MB, which the leader 
 
 That replaced 170 lines which guessed how to take back an added column or a new name, so as to keep the rows under the limit. The price is that such a restore now sends the whole table. With 700 MB of random bytes beside payments it took 114 s, for about 80 of which they were kept out.
 
+The commonest case has since come back, with no guessing. If dropping a table's new columns from an empty copy of it gives the file's very definition, the restore drops them and keeps the table. The leader still rewrites every row, but only those that differ travel. A new name can't be taken back so, since SQLite then spells it with quotes.
+
 ## Figures
 
 Each is one run. All the processes shared four cores, on a machine that was busy with other work, so the times are upper bounds.

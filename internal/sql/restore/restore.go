@@ -133,7 +133,9 @@ func (b *File) write(ctx context.Context, r *plan, held string, mayRebuild bool,
 			}
 		}
 		r.overflow = &overflow{Parts: b.parts(), programBytes: cmp.Or(b.PartBytes, programs.MaxProgram), partBytes: cmp.Or(b.PartBytes, partBytes)}
-		program, err = r.patch(position)
+		if err = r.findAddedColumns(ctx); err == nil {
+			program, err = r.patch(position)
+		}
 		return err
 	})
 	return program, err
@@ -181,8 +183,10 @@ type plan struct {
 	// but leaves out a table without row ids unless that is the same throughout.
 	mayDiffer, differing map[string][]programs.RowRange
 	wanted, held         []object
-	steps                programs.StepWriter
-	args                 []byte
+	// narrowing has, for some held tables, the statements that give them the file's definitions.
+	narrowing map[object][]string
+	steps     programs.StepWriter
+	args      []byte
 	// overflow, unless nil, takes the steps that don't fit.
 	overflow *overflow
 	// err is the first failure, after which nothing more is written.
@@ -221,13 +225,13 @@ func (r *plan) rebuild() ([]byte, error) {
 	return r.write(fmt.Sprintf(fingerprint, "main"), rows[0][0], nil)
 }
 
-// patch keeps each table and index whose definition is the same in the file.
+// patch keeps each table and index whose definition is the same in the file, or can be made so.
 func (r *plan) patch(position uint64) ([]byte, error) {
 	kept := map[string]bool{}
 	r.differing = map[string][]programs.RowRange{}
 	for _, kind := range []string{"virtual", "table", "index"} {
 		for _, o := range r.held {
-			if o.kind == kind && slices.Contains(r.wanted, o) && !slices.Contains(r.suspect, o.table) {
+			if o.kind == kind && (slices.Contains(r.wanted, o) || r.narrowing[o] != nil) && !slices.Contains(r.suspect, o.table) {
 				kept[o.name] = kind == "virtual" || kind == "table" && !o.shadow || kept[o.owner()]
 			}
 		}
@@ -261,6 +265,13 @@ func (r *plan) write(guard string, value any, kept map[string]bool) ([]byte, err
 		each(r.held, kind, func(o object) {
 			r.add("DROP " + strings.Replace(kind, "virtual", "table", 1) + " IF EXISTS main." + o.quoted())
 		})
+	}
+	for _, o := range r.held {
+		for _, statement := range r.narrowing[o] {
+			if kept[o.name] {
+				r.add(statement)
+			}
+		}
 	}
 	create := func(o object) { r.add(o.sql) }
 	each(r.wanted, "table", create)
