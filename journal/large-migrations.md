@@ -99,6 +99,21 @@ Dropping it took 2.7 s in the first run, and clearing it 11 s more.
 - **The voters took a busy leader for a slow one,** twice in one migration, which then started over. They spare a leader for a second after each entry that tells of long work, and those came exactly once a second. They now come every 0.4 s. A leader that is slower by 250 ms still loses its place, as it should for the payments' sake.
 - **A member's `status` stayed at `clearing`.** Its feed came from the leader that had been killed, and an idle device checks that only every 20 minutes. Asking for the status of a migration now counts as a read.
 
+## Why the lead moved
+
+`rebuild-ledger` at 2 GB failed again, with the lead moving twice. Logs of each change's cause, and a heap profile every 4 s, showed two faults.
+
+- **Planning made 3.3 GB of garbage in a few seconds.** It listed every record of every new page, to find the few that overflow. Narrow rows and their indexes have many to a page, which is why photos and messages never showed it. The leader's memory went from 195 to 390 MB, and its followers took the lead seconds later. It now lists only records that overflow. That alone kept the peak at the 255 MB of the rebuild before it, but on three busy cores the lead still moved while the pages were written.
+- **The voters spared a migration's leader too little.** They did so for a second after each entry, and only up to a gain of 250 ms. But a step may wait 5 s for the leader's disk, and with the payments' table closed there are no other entries. We didn't trace which of the two limits was passed. Both are wrong for work that loses minutes by a move, and would slow the next leader as much. Its entries now say that it is an overhaul, and the leader stays for 10 s after each, unless payments would gain 2 s.
+
+| Option | Why not |
+|---|---|
+| Never challenge during a migration | A crawling leader would stop the other tables' payments until somebody cancelled it |
+| Spare all long work as much | Any member can keep a leader busy with that |
+| Let the next leader go on from the parked pages | It lacks the old leader's file, and a second run need not give the same bytes |
+
+The price is that payments to other tables may be up to 2 s slower for as long as a migration lasts on a leader that has turned slow. A leader that falls silent is replaced as ever.
+
 ## What a second reader broke
 
 Each was found by reading, and has a test that failed. All three lie where a switch passes by something that an ordinary commit goes through.

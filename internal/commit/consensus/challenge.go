@@ -21,12 +21,18 @@ import (
 //
 // None of this bears on safety: it only drops appends and starts an ordinary election, as Raft allows at any time.
 
+// A large migration starts over under a new leader, and would slow that just as much. So its leader stays until payments
+// are about to fail. It may send nothing for seconds, while it waits for its disk to take the pages.
+const worthAnOverhaul, overhaulPause = 2 * time.Second, 2 * timing.Patience
+
 // challenging is a member's part in moving the lead to a faster voter.
 type challenging struct {
 	panel *vitals.Panel
 	work  vitals.Work
 	// sparedUntil is how long the leader stays for anything but a severe gain. It was handed the lead for some purpose, or is amid long work.
 	sparedUntil time.Time
+	// overhaulUntil is how long it stays for anything but a gain of worthAnOverhaul.
+	overhaulUntil time.Time
 	// contest is nil unless the present leader, or the last, has been challenged.
 	contest *contest
 }
@@ -70,7 +76,7 @@ func (g *Group) tookEntries(now time.Time, bytes int) {
 	g.panel.Worked(now, g.device(g.leader), bytes)
 	g.work.Add(now, bytes)
 	g.challenge(now, 0)
-	if !now.Before(g.sparedUntil) && g.panel.Relieves(now, g.device(g.leader), &g.work) && g.mayChallenge(now) {
+	if g.spared(now) == 0 && g.panel.Relieves(now, g.device(g.leader), &g.work) && g.mayChallenge(now) {
 		g.askForBacking(now, Short)
 	}
 }
@@ -88,12 +94,20 @@ func (g *Group) challengeIfAwaited() {
 
 // challenge is called on a follower whose strand is in use. It challenges the leader if more than the given gain is to be had.
 func (g *Group) challenge(now time.Time, least time.Duration) {
-	if now.Before(g.sparedUntil) {
-		least = vitals.Severe
-	}
-	if gain := g.panel.Gain(now, g.device(g.leader)); gain > least && g.mayChallenge(now) && g.panel.MayMove(now, gain) {
+	if gain := g.panel.Gain(now, g.device(g.leader)); gain > max(least, g.spared(now)) && g.mayChallenge(now) && g.panel.MayMove(now, gain) {
 		g.askForBacking(now, Slow)
 	}
+}
+
+// spared returns the gain that a move must exceed, for the sake of the leader's work.
+func (g *Group) spared(now time.Time) time.Duration {
+	switch {
+	case now.Before(g.overhaulUntil):
+		return worthAnOverhaul
+	case now.Before(g.sparedUntil):
+		return vitals.Severe
+	}
+	return 0
 }
 
 func (g *Group) mayChallenge(now time.Time) bool {
@@ -203,6 +217,9 @@ func (g *Group) spareIfAsked(p *wire.Peer, m rpc) {
 	if p.GetLongWork() {
 		g.sparedUntil = task.Later(g.sparedUntil, time.Now().Add(overdue))
 	}
+	if p.GetOverhaul() {
+		g.overhaulUntil = time.Now().Add(overhaulPause)
+	}
 	if m.kind == raftpb.MsgVote && m.chosen && !g.justContested() {
 		g.sparedUntil = time.Now().Add(timing.Pursuit)
 	}
@@ -217,5 +234,5 @@ func (g *Group) endContest(winner uint64) {
 	if g.justContested() {
 		g.panel.Moved(time.Now(), g.device(winner), g.device(g.contest.leader))
 	}
-	g.contest = nil
+	g.contest, g.overhaulUntil = nil, time.Time{}
 }

@@ -109,6 +109,29 @@ func TestASlowServerLosesTheStrandsThatAreInUseEachInOneTerm(t *testing.T) {
 	}
 }
 
+func TestALeaderIsLeftAmidALargeMigrationOnlyIfPaymentsWouldFail(t *testing.T) {
+	for slowDisk, stays := range map[time.Duration]bool{2 * time.Second: true, 6 * time.Second: false} {
+		runFleet(t, 1, func(t *testing.T, f *fleet) {
+			s := f.strands[0]
+			leader := s.voters[0]
+			leader.server.overhauls.Store(true)
+			f.load(2*time.Second, 0, s)
+			leader.server.syncTime.Store(int64(slowDisk))
+			for range 5 {
+				f.load(5*time.Second, 0, s)
+				time.Sleep(5 * time.Second) // as when it waits for its disk
+			}
+			if (s.leader() == leader) != stays {
+				t.Errorf("with syncs of %v, it still leads: %t", slowDisk, !stays)
+			}
+			leader.server.overhauls.Store(false)
+			if f.load(20*time.Second, 0, s); s.leader() == leader {
+				t.Error("it still leads afterwards")
+			}
+		})
+	}
+}
+
 func TestAServerThatIsALittleSlowLosesItsStrandsAFewAtATime(t *testing.T) {
 	runFleet(t, 2000, func(t *testing.T, f *fleet) {
 		victim := f.servers[0]

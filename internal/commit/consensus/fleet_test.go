@@ -53,6 +53,8 @@ type server struct {
 	// cost is how long it takes over a message.
 	cost atomic.Int64
 	dead atomic.Bool
+	// overhauls says that it leads a large migration.
+	overhauls atomic.Bool
 	// stall is what an earlier stall has left in its estimate of every round trip.
 	stall atomic.Int64
 
@@ -133,6 +135,8 @@ type fleetVoter struct {
 
 func (v *fleetVoter) Post(out Message) {
 	to, m := out.To, proto.CloneOf(out.Peer)
+	m.LongWork = out.After.Term != 0 && v.server.overhauls.Load()
+	m.Overhaul = m.GetLongWork()
 	other := v.voters[slices.IndexFunc(v.voters, func(o *fleetVoter) bool { return o.server.device == to })]
 	f := v.fleet
 	f.mu.Lock()

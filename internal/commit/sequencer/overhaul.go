@@ -29,7 +29,7 @@ const (
 	maxRuns = 4
 	// It has [MaxSchemaTime] again for each pagesPerTime that the strand has in use.
 	pagesPerTime = 256 << 20 / pages.Size
-	// Its entries also tell the voters of long work, which spares a busy leader their challenges for a second.
+	// Its entries also tell the voters that it goes on, which spares a busy leader their challenges.
 	reportEvery = 400 * time.Millisecond
 	// A write that it turns away waits if the overhaul is younger than overhaulWait, since most are short.
 	overhaulWait = 10 * time.Second
@@ -53,6 +53,9 @@ type overhaul struct {
 	stride  stride
 }
 
+// Overhauling reports whether one is under way, and has yet to commit.
+func (s *Sequencer) Overhauling() bool { return s.overhauling.Load() }
+
 // runOverhaul takes a job that has outgrown its trial a step towards its verdict.
 func (h *head) runOverhaul(j *job, env programs.Env) (*wire.Verdict, error) {
 	if h.overhaul == nil || h.overhaul.job != j { // it needs nothing of its trial
@@ -62,6 +65,7 @@ func (h *head) runOverhaul(j *job, env programs.Env) (*wire.Verdict, error) {
 	}
 	if h.overhaul == nil && h.writer.Progress().Parked == 0 && h.memory.scrub.resting() {
 		h.overhaul = &overhaul{Overhaul: h.writer.BeginOverhaul(h.Temp), job: j, began: time.Now(), ended: make(chan struct{})}
+		h.overhauling.Store(true)
 		h.Logger.Info("a large migration has begun", "device", j.from)
 		return h.beginRun(j, env)
 	}
@@ -204,6 +208,7 @@ func megabytes(count uint32) string { return fmt.Sprintf("%.0f MB", float64(coun
 func (h *head) endOverhaul() {
 	o := h.overhaul
 	h.overhaul = nil
+	h.overhauling.Store(false)
 	o.End()
 	o.stop()
 	close(o.ended)

@@ -128,9 +128,11 @@ type Sequencer struct {
 	clearCommit atomic.Int64
 	// batching says that a batch is open, which may be waiting for another to land.
 	batching atomic.Bool
-	large    largeResults
-	clock    clock
-	trials   docket
+	// overhauling says that the head has an overhaul.
+	overhauling atomic.Bool
+	large       largeResults
+	clock       clock
+	trials      docket
 	// These belong to the task. The head is nil until the tenure's first work.
 	head              *head
 	turn, backlogTurn turn

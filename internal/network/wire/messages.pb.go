@@ -3289,6 +3289,8 @@ type Peer struct {
 	Challenge *Challenge `protobuf:"bytes,41,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// With entries: the leader is amid long work, which another would have to begin again.
 	LongWork bool `protobuf:"varint,42,opt,name=long_work,json=longWork,proto3" json:"long_work,omitempty"`
+	// With entries: that work is a large migration, which may have taken minutes.
+	Overhaul bool `protobuf:"varint,44,opt,name=overhaul,proto3" json:"overhaul,omitempty"`
 	// From a device whose seat has been removed, to a member that still sends to it: the term of its entry at applied.
 	LeftTerm uint64 `protobuf:"varint,43,opt,name=left_term,json=leftTerm,proto3" json:"left_term,omitempty"`
 	// The latest claim that the sender knows on each seat in the group.
@@ -3481,6 +3483,13 @@ func (x *Peer) GetChallenge() *Challenge {
 func (x *Peer) GetLongWork() bool {
 	if x != nil {
 		return x.LongWork
+	}
+	return false
+}
+
+func (x *Peer) GetOverhaul() bool {
+	if x != nil {
+		return x.Overhaul
 	}
 	return false
 }
@@ -6072,7 +6081,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
 	"\askipped\x18\x05 \x01(\x04R\askipped\x12\x10\n" +
-	"\x03run\x18\x06 \x01(\bR\x03run\"\x82\a\n" +
+	"\x03run\x18\x06 \x01(\bR\x03run\"\x9e\a\n" +
 	"\x04Peer\x12#\n" +
 	"\rclaims_digest\x18\x0e \x01(\x06R\fclaimsDigest\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
@@ -6101,7 +6110,8 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\runasked_pages\x18V \x01(\rR\funaskedPages\x12\x1b\n" +
 	"\x06curbed\x18\x16 \x01(\bH\x00R\x06curbed\x88\x01\x01\x128\n" +
 	"\tchallenge\x18) \x01(\v2\x1a.strandline.wire.ChallengeR\tchallenge\x12\x1b\n" +
-	"\tlong_work\x18* \x01(\bR\blongWork\x12\x1b\n" +
+	"\tlong_work\x18* \x01(\bR\blongWork\x12\x1a\n" +
+	"\boverhaul\x18, \x01(\bR\boverhaul\x12\x1b\n" +
 	"\tleft_term\x18+ \x01(\x04R\bleftTerm\x12.\n" +
 	"\x06claims\x18( \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12\x1d\n" +
 	"\n" +

@@ -94,9 +94,3 @@ func (n *monitored) StepAt(t time.Time) { n.task.KickAt(t) }
 func (v *voter) Fit() bool {
 	return !v.refusing.Load() && !v.Replica.Full() && !lacksRelay(v.Device.Network.Relays(v.ID))
 }
-
-// amidLongWork reports whether this voter leads long work.
-func (v *voter) amidLongWork() bool {
-	q := v.sequencer.Load()
-	return q != nil && q.Busy()
-}

@@ -90,7 +90,9 @@ func (v *voter) Post(out consensus.Message) {
 	if state := v.Replica.State(); out.Lane == link.Steady && state.Usable() {
 		m.Applied, m.Checksum = state.Index, uint64(state.Checksum)
 	}
-	m.LongWork = out.After.Term != 0 && v.amidLongWork()
+	if q := v.sequencer.Load(); q != nil && out.After.Term != 0 {
+		m.LongWork, m.Overhaul = q.Busy(), q.Overhauling()
+	}
 	v.tellAwaited(m)
 	if out.To == v.Device.Self {
 		return
