@@ -24,3 +24,13 @@ func (g *Group) Wait() {
 		Repanic(*err)
 	}
 }
+
+// IsClosed reports, without waiting, whether a channel that is only ever closed has been.
+func IsClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}

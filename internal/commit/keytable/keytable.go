@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/invariant"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
@@ -173,6 +174,7 @@ func (r *record) entry(s programs.System) (e Entry, err error) {
 // After an error, the caller must undo s.
 func (slot *Slot) Fill(s programs.System, e Entry, from time.Time, life time.Duration, tidying Tidying) error {
 	t, expires := newTidier(s, tidying), roundedExpiry(from, life)
+	invariant.Check(slot.buffer != nil, "a slot is filled once, since that changes its page")
 	defer pages.Recycle(slot.buffer)
 	slot.buffer = nil
 	r := record{place: slot.place, digest: e.Digest, form: formOf(e.Outcome, e.RowID)}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/invariant"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/commit/keytable"
 	"github.com/strandline/strandline/internal/commit/protocol"
@@ -101,6 +102,7 @@ const maxSurvived = 16
 // Record makes a verdict the outcome of its transaction's key. The facts must be those by which that was free.
 // After an error, the caller must undo s.
 func (b *Book) Record(s programs.System, member string, tx *wire.Transaction, f *Facts, v *wire.Verdict, keepResults bool, t Terms) error {
+	invariant.Check(f.Keyed && f.Earlier == nil && f.Denial == nil, "only a member's first verdict on a write becomes its key's outcome")
 	outcome := &wire.KeyOutcome{Failure: protocol.Brief(v.GetFailure()), Results: v.GetResults(), FailedPart: v.GetFailedPart(), Reused: len(f.Key.Rows) > 0}
 	if !keepResults {
 		outcome.Results, outcome.ResultsLost = nil, len(v.GetResults()) > 0

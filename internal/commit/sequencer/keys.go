@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/invariant"
 	"github.com/strandline/strandline/internal/commit/ledger"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/caps"
@@ -122,10 +123,14 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 		return d.Verdict, nil
 	}
 	verdict, err := h.run(j, env)
-	if err == nil && facts.Keyed && !ledger.LeavesKeyFree(tx, verdict.GetFailure()) {
-		err = h.recordKey(j, env.Member, &facts, verdict)
+	if err != nil || !facts.Keyed {
+		return verdict, err
 	}
-	return verdict, err
+	if ledger.LeavesKeyFree(tx, verdict.GetFailure()) {
+		invariant.Check(!j.committed, "a write that has committed takes its key")
+		return verdict, nil
+	}
+	return verdict, h.recordKey(j, env.Member, &facts, verdict)
 }
 
 func (h *head) terms() ledger.Terms {

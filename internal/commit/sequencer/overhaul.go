@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/invariant"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
@@ -125,6 +126,7 @@ func (h *head) runOverhaul(j *job, env programs.Env) (*wire.Verdict, error) {
 // beginRun runs the program beside the sequencer, on the state after the open batch.
 func (h *head) beginRun(j *job, env programs.Env) (*wire.Verdict, error) {
 	o := h.overhaul
+	invariant.Check(o.ran == nil || task.IsClosed(o.ran), "an overhaul's runs never overlap")
 	if o.runs++; o.runs > maxRuns {
 		h.endOverhaul()
 		h.giveRoomBack(j)

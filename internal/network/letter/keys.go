@@ -12,6 +12,7 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/invariant"
 )
 
 const (
@@ -101,6 +102,7 @@ func (keys *DayKeys) Renew(now time.Time) bool {
 	rand.Read(fresh.secret[:])
 	keys.Expire(now)
 	*keys = append(slices.Delete(*keys, 0, max(len(*keys)+1-int(KeyLife/day), 0)), fresh)
+	invariant.Check(len(*keys) <= int(KeyLife/day), "a host keeps no more day keys than their life has days")
 	return true
 }
 

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 	"golang.org/x/crypto/cryptobyte"
 
+	"github.com/strandline/strandline/internal/basics/invariant"
 	"github.com/strandline/strandline/internal/network/hop"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/session"
@@ -126,6 +127,8 @@ func nonceOf(header []byte) []byte {
 
 // seal adds a salt and the sealed contents to the start of a packet.
 func (c *contents) seal(now time.Time, start []byte, key cipher.AEAD) []byte {
+	invariant.Check(c.packet != 0, "each of a visit's packets has a number of its own in its nonce")
+	invariant.Check(c.number < MaxMessages && c.repeat <= MaxRepeats && int(c.stem)+len(c.data) <= MaxMessage, "a letter keeps to the bounds that its reader enforces")
 	b := make([]byte, 0, headerSize[Reply]+GrantSize+mostSealed-MaxMessage+len(c.data))
 	header := binary.BigEndian.AppendUint32(append(append(b, start...), c.packet), uint32(draw(now)))
 	b = binary.AppendUvarint(append(header, c.repeat<<flagBits|c.flags), uint64(c.got))

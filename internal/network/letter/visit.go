@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/invariant"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/session"
 )
@@ -60,6 +61,7 @@ func (v *Visit) Repeat(now time.Time) (packets [][]byte) {
 	numbers := v.forRepeat(now)
 	for i, number := range slices.Backward(numbers) {
 		c := v.pack(number)
+		invariant.Check(v.Answered() || number == noMessage || c.lane == link.Early, "only what may be replayed is written before the host's nonce is known")
 		if i == 0 {
 			c.repeat = v.repeats
 		}

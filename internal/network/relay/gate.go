@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/invariant"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/fairshare"
@@ -212,6 +213,7 @@ func (t *turn) isRepeat(v *visit, f *hop.Frame) bool {
 
 // letIn admits a visit with its first asks. Their mark follows the first wherever that waits.
 func (t *turn) letIn(v *visit, asks ...hop.Frame) {
+	invariant.Check(!v.open, "a visit spends its host's credit once")
 	v.at, v.open, v.held = t.now, true, nil
 	if since := v.from.refusedSince; !since.IsZero() && t.now.Sub(since) > timing.Search {
 		v.from.seniorAt = t.now
@@ -253,6 +255,7 @@ func (t *turn) serveLine(to *guest) {
 	for ; len(l.visits) > linePlaces || len(l.visits) > 0 && t.gate.places > allPlaces; t.gate.places-- {
 		t.sendAway(l.takeWorst())
 	}
+	invariant.Check(len(l.visits) <= min(t.gate.places, linePlaces), "every visit in a line has a place at the gate")
 	if len(l.visits) == 0 {
 		delete(t.gate.lined, to)
 	} else if t.now.Sub(to.markedAt) > timing.LineWait/2 { // the last mark may have been lost, and the credit with it
@@ -324,6 +327,7 @@ func (s *Server) keepLines() {
 		for to := range s.gate.lined {
 			t.serveLine(to)
 		}
+		invariant.Check(len(s.gate.lined) > 0 || s.gate.places == 0, "a visit that leaves its line gives its place back")
 		return len(s.gate.lined) > 0
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/strands/strand"
@@ -31,7 +32,7 @@ func (s *Strand) Part() *Part {
 	p := s.part.Load()
 	present := s.Owner.Inner()
 	// Dropping a copy reopens the strand. So do folding, a Forget that is refused at the last moment, and a backup's finding that it has joined again.
-	closed := !p.Use() || isClosed(p.Closed())
+	closed := !p.Use() || task.IsClosed(p.Closed())
 	if reopened := present != p.Node || p.Membership().GetEraseCopy() || closed && !p.Removed(); reopened || closed {
 		if next, err := present.StrandByID(p.ID()); err == nil && (reopened || next.Removed()) {
 			p = &Part{next, present}
@@ -46,7 +47,7 @@ func (s *Strand) Outlast(ctx context.Context, wait func(*Part) error) error {
 	for {
 		p := s.Part()
 		err := wait(p)
-		if err != nil && isClosed(p.Closed()) && s.Part().Membership().GetJoinedAt() > p.Membership().GetJoinedAt() {
+		if err != nil && task.IsClosed(p.Closed()) && s.Part().Membership().GetJoinedAt() > p.Membership().GetJoinedAt() {
 			continue
 		}
 		if dropped := errors.Is(err, strand.ErrClosed) && p.Transactions().Retired(); dropped && p.Node.Reopen(p.Strand) == nil && s.Part().Strand != p.Strand {
@@ -55,22 +56,13 @@ func (s *Strand) Outlast(ctx context.Context, wait func(*Part) error) error {
 		if errors.Is(err, strand.ErrClosed) && !p.Use() && s.Part() != p {
 			continue
 		}
-		if err == nil || !isClosed(p.Node.Damaged()) {
+		if err == nil || !task.IsClosed(p.Node.Damaged()) {
 			return err
 		}
-		over := func() bool { return s.Owner.Inner() != p.Node || isClosed(s.Owner.closed) }
+		over := func() bool { return s.Owner.Inner() != p.Node || task.IsClosed(s.Owner.closed) }
 		if ended := s.Owner.replaced.Until(ctx, over); ended != nil || s.Part() == p {
 			return cmp.Or(ended, err)
 		}
-	}
-}
-
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/strandline/strandline/internal/basics/invariant"
 	"github.com/strandline/strandline/internal/disk/pages"
 )
 
@@ -223,6 +224,7 @@ func (o *Overhaul) sourcesOf(numbers []uint32) (sources []uint32) {
 }
 
 func (o *Overhaul) copyUpTo(first *pages.Page, end int) error {
+	invariant.Check(o.writer.fence == o.fence, "an overhaul writes to the strand only behind its own fence")
 	o.places = grown(o.places, o.spill.Count())
 	for ; o.placed < min(end+1, len(o.moving)); o.placed++ { // one more, to which an overflow page may lead
 		for o.placed >= len(o.leaves) {
@@ -273,6 +275,7 @@ func (o *Overhaul) relinked(number uint32) (*pages.Page, error) {
 
 // Switch commits the program, once nothing is Left and unless it is Broken. After a failure the old trees are still in place.
 func (o *Overhaul) Switch() error {
+	invariant.Check(o.Left() == 0, "the roots switch only once all that is beneath them has been copied")
 	w := o.writer
 	o.base.pages = &w.batch
 	err := o.finishDraft()
@@ -323,6 +326,7 @@ func (o *Overhaul) Switch() error {
 
 // parkReplaced makes the parked pages those that the strand no longer needs.
 func (o *Overhaul) parkReplaced() {
+	invariant.Check(o.placed == len(o.moving) && o.copied == o.placed, "the old pages are given up only once each new one is in its place")
 	unneeded := slices.Concat(o.trunks, o.leaves[o.placed:])
 	for number := range o.base.count + 1 {
 		if o.base.holds(number) && (o.freed.has(number) || o.isMoved.has(number)) {

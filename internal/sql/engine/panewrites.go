@@ -9,6 +9,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"github.com/strandline/strandline/internal/basics/invariant"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
@@ -187,6 +188,8 @@ func (c *rowChange) hasKey(column int) bool {
 // applyChange makes the change, and returns what the member may know of its effect.
 func (c *conn) applyChange(change *rowChange, mayContinue bool) (e programs.Effect, err error) {
 	shown := &c.world.shown
+	invariant.Check(c.window == nil && change.of == nil, "rows change only after the member's own statement has ended")
+	invariant.Check(change.verb == caps.Insert || len(change.old) == len(change.given), "each row that is to change has its identity")
 	if change.given != nil {
 		sql, values := change.statement()
 		args, err := programs.AppendArgs(nil, values, nil)

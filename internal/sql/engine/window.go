@@ -8,6 +8,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/invariant"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
@@ -76,6 +77,8 @@ func (c *conn) inWindow(fn func(*window) error) error {
 	if err != nil {
 		return err
 	}
+	invariant.Check(w.visit == nil && c.window == nil, "a window serves one statement at a time")
+	invariant.Check(w.file.base == pages.Empty{}, "a window has none of a strand's pages")
 	w.visit, w.lender, c.window = &visit{host: c, granted: granted}, c, w
 	w.db.SetInterrupt(c.watchdog)
 	c.watchdog.alsoWatch(w.module.memory())

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/invariant"
 	"github.com/strandline/strandline/internal/basics/task"
 )
 
@@ -46,6 +47,7 @@ func (p *windowPool) remove(i int) *window {
 }
 
 func (p *windowPool) keep(w *window) {
+	invariant.Check(w.visit == nil && w.lender == nil, "an idle window keeps nothing of its last member")
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.idle = append(p.idle, w); p.closed || len(p.idle) > maxIdleWindows {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/strandline/strandline/internal/basics/invariant"
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -161,6 +162,7 @@ func (c *change) keepForgettingKeys(on bool) error {
 
 // NoteForgettings records those that the leader makes: for a standing order, or as the strand's level rises.
 func (r *Roster) NoteForgettings(s programs.System, f Forgettings) (Outcome, error) {
+	invariant.Check(len(r.Forgettings) == 0 || f.Latest().SpentBy >= r.Forgettings.Latest().SpentBy, "a key that has been forgotten stays forgotten")
 	next := r.clone()
 	next.Forgettings = f
 	return Outcome{Roster: next}, next.saveSettings(s)

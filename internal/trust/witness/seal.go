@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/invariant"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/store"
@@ -88,6 +89,7 @@ func (s *sealing) note(d *wire.Deposit, spent bool, incarnation uint64) {
 		s.state.Leftovers, s.state.Deposits = s.unspent(), nil
 	}
 	if slices.Contains(s.state.GetDeposits(), d) {
+		invariant.Check(!slices.Contains(s.spent, d), "each named relay counts once towards spending a seal")
 		if s.spent = append(s.spent, d); len(s.spent) == len(s.state.GetDeposits()) {
 			s.state.Deposits, s.state.SpentBy = nil, incarnation
 		}
@@ -110,6 +112,7 @@ func (s *sealing) forgoSilent(incarnation uint64) bool {
 	if len(s.state.GetDeposits()) == 0 {
 		return false
 	}
+	invariant.Check(len(s.spent) > 0, "a silent relay is done without only once another has handed the seal back")
 	s.state.Leftovers, s.state.Deposits, s.state.SpentBy = s.unspent(), nil, incarnation
 	return true
 }
@@ -315,6 +318,7 @@ func (w *Witness) Seal(handOn func(batch *store.Batch, next uint64) error) error
 	if len(s.made) == 0 {
 		return nil
 	}
+	invariant.Check(len(s.made) <= maxNamed, "a seal names only a few relays, since each can hold up the start")
 	s.mu.Lock()
 	// A deposit has replaced whatever its relay held. Any other is given up only with its relay, and if nothing has bypassed it.
 	leftovers := slices.DeleteFunc(s.unspent(), func(old *wire.Deposit) bool {
