@@ -29,7 +29,7 @@ func (n *Node) Changes(ctx context.Context, after map[string]Position) iter.Seq[
 			followed[s.ID()] = true
 			feeds.Go(func() { s.sendChanges(ctx, cursor, commits) })
 		}
-		feeds.Go(func() { n.node().AskForHistories(ctx) })
+		feeds.Go(func() { n.node().AskForChangelogs(ctx) })
 		for name, cursor := range after {
 			if s, err := n.Strand(name); err != nil && !yield(StrandCommit{Strand: name, Err: err}) {
 				return
@@ -40,7 +40,7 @@ func (n *Node) Changes(ctx context.Context, after map[string]Position) iter.Seq[
 		for look := time.NewTimer(0); ; {
 			select {
 			case <-look.C:
-				for _, s := range n.historiesBesides(followed) {
+				for _, s := range n.changelogsBesides(followed) {
 					follow(s, after[s.Name()])
 				}
 				look.Reset(timing.Answer)
@@ -55,13 +55,13 @@ func (n *Node) Changes(ctx context.Context, after map[string]Position) iter.Seq[
 	}
 }
 
-// historiesBesides returns the strands that keep a history, but for those with some ids. It leaves the others folded.
-func (n *Node) historiesBesides(known map[string]bool) (strands []*Strand) {
-	for _, id := range n.node().MayKeepHistory() {
+// changelogsBesides returns the strands that keep a history, but for those with some ids. It leaves the others folded.
+func (n *Node) changelogsBesides(known map[string]bool) (strands []*Strand) {
+	for _, id := range n.node().MayKeepChangelog() {
 		if known[id.String()] {
 			continue
 		}
-		if s, err := n.Strand(id.String()); err == nil && s.strand().ID() == id && s.strand().KeepsHistory() {
+		if s, err := n.Strand(id.String()); err == nil && s.strand().ID() == id && s.strand().KeepsChangelog() {
 			strands = append(strands, s)
 		}
 	}

@@ -27,7 +27,7 @@ import (
 // The file holds the strand's secrets, and only its owner can read it. It replaces any backup at path, once it is whole.
 func (s *Strand) Backup(ctx context.Context, path string, opts ...Option) (Stamp, error) {
 	p := s.strand()
-	reading, err := p.ReadForBackup(ctx, gather(opts).readLevel())
+	reading, err := p.ReadForBackup(ctx, gather(opts).ofReplica())
 	if err != nil {
 		return Stamp{}, err
 	}

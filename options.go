@@ -15,7 +15,7 @@ type options struct {
 	txn.Options
 	fresh, stale, remote bool
 	queued               bool
-	optimism             txn.Level // or Fresh for none
+	optimism             txn.Freshness // or Fresh for none
 
 	refusesWrites  bool // at the caller's request, and not only because its level is for reading
 	mayOnlyRead    bool
@@ -94,19 +94,19 @@ func gather(opts []Option) (o options) {
 	o.ReadOnly, o.Declared = o.ReadOnly || o.queued, !o.mayOnlyRead
 	switch {
 	case o.remote:
-		o.Level = txn.Remote
+		o.Freshness = txn.Remote
 	case o.queued:
-		o.Level = txn.Queued
+		o.Freshness = txn.Queued
 	case o.optimism != txn.Fresh && !o.fresh && !o.ReadOnly: // only a transaction that will be validated may be optimistic
-		o.Level = o.optimism
+		o.Freshness = o.optimism
 	case o.stale:
-		o.Level = txn.Stale
+		o.Freshness = txn.Stale
 	}
 	return o
 }
 
-// readLevel is for a read of the local replica.
-func (o options) readLevel() strand.Level {
+// ofReplica is for a read of the local replica.
+func (o options) ofReplica() txn.Freshness {
 	if o.stale {
 		return strand.Stale
 	}
@@ -114,7 +114,7 @@ func (o options) readLevel() strand.Level {
 }
 
 // source is for a read that runs in no transaction.
-func (o options) source() txn.Level {
+func (o options) source() txn.Freshness {
 	switch {
 	case o.remote:
 		return txn.Remote

@@ -70,7 +70,7 @@ func (s *Strand) WaitReady(ctx context.Context, progress func(Progress)) error {
 
 // confirm returns once the local replica is as current as o asks.
 func (s *Strand) confirm(ctx context.Context, o options) error {
-	return s.held.Confirm(ctx, o.readLevel())
+	return s.held.Confirm(ctx, o.ofReplica())
 }
 
 // Expect says that a write is coming, as when a payment screen opens. The device then keeps in touch with the storage
@@ -246,7 +246,7 @@ func (s *Strand) Begin(ctx context.Context, opts ...Option) (*Tx, error) {
 
 // Export writes a snapshot to an ordinary SQLite file, replacing any database at path. It is fresh unless given [Stale].
 func (s *Strand) Export(ctx context.Context, path string, opts ...Option) (Stamp, error) {
-	reading, err := s.strand().Read(ctx, gather(opts).readLevel())
+	reading, err := s.strand().Read(ctx, gather(opts).ofReplica())
 	if err != nil {
 		return Stamp{}, err
 	}

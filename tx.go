@@ -52,7 +52,7 @@ func (s *Strand) begin(ctx context.Context, o options) (*Tx, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Tx{inner: inner, ctx: context.WithoutCancel(ctx), chained: o.Level == txn.Chained}
+	t := &Tx{inner: inner, ctx: context.WithoutCancel(ctx), chained: o.Freshness == txn.Chained}
 	if err := t.configure(ctx, o); err != nil {
 		t.end()
 		return nil, err

@@ -149,7 +149,7 @@ func wait(t *testing.T, g *Gate[int], patience time.Duration) <-chan int {
 	go func() {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
-		place, err := g.Wait(ctx, Claim{}, func() {})
+		place, err := g.Wait(ctx, Bid{}, func() {})
 		if errors.Is(err, context.DeadlineExceeded) {
 			place = -1
 		}
@@ -232,7 +232,7 @@ func TestAChainWaitsForRetriesButNotForTheDoomed(t *testing.T) {
 		g.Answered(2, true)
 		doomed, retry := wait(t, g, 100*ms), make(chan int, 1)
 		time.AfterFunc(lingerTime/2, func() {
-			place, _ := g.Wait(t.Context(), Claim{}, func() {})
+			place, _ := g.Wait(t.Context(), Bid{}, func() {})
 			retry <- place
 		})
 		if n := admit(g); n != 1 || <-retry != 1 || <-doomed != -1 {
@@ -271,8 +271,8 @@ func TestAPlaceWaitsForItsTopicAndItsBase(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		g := closedGate()
 		g.overlap = maxOverlap
-		for _, claim := range []Claim{{Topic: 1}, {Needs: 11, Topic: 2}, {Needs: 10, Topic: 3}} {
-			go func() { _, _ = g.Wait(t.Context(), claim, func() {}) }()
+		for _, bid := range []Bid{{Topic: 1}, {Needs: 11, Topic: 2}, {Needs: 10, Topic: 3}} {
+			go func() { _, _ = g.Wait(t.Context(), bid, func() {}) }()
 			synctest.Wait()
 		}
 		defer g.Open()
@@ -300,7 +300,7 @@ func TestASlowSpellKeepsNobodyOutForGood(t *testing.T) {
 		var admits []bool
 		for range 20 {
 			ctx, cancel := context.WithTimeout(t.Context(), 500*ms)
-			_, _ = g.Wait(ctx, Claim{}, func() { admits = append(admits, g.Busy()) })
+			_, _ = g.Wait(ctx, Bid{}, func() { admits = append(admits, g.Busy()) })
 			cancel()
 		}
 		if admits[0] || !admits[len(admits)-1] {

@@ -59,8 +59,8 @@ type Gate[T any] struct {
 	rivals, asks int
 }
 
-// Claim is what a transaction asks of its place.
-type Claim struct {
+// Bid is what a transaction asks of its place.
+type Bid struct {
 	// Needs is the oldest log index on which its chain may be based.
 	Needs uint64
 	// Topic stands for its first read, or is 0. Transactions with one topic would clash, so their places don't overlap.
@@ -76,7 +76,7 @@ type Claim struct {
 type waiter[T any] struct {
 	granted chan T
 	refusal *error // set before granted is closed
-	Claim
+	Bid
 	since    time.Time
 	deadline time.Time // or zero
 	// setBack is how long it had waited when its subject was last offered.
@@ -140,7 +140,7 @@ func (g *Gate[T]) Closed() bool {
 
 // Wait returns a place in a chain or the zero T if the gate has opened.
 // It calls wake once it is in line.
-func (g *Gate[T]) Wait(ctx context.Context, claim Claim, wake func()) (place T, err error) {
+func (g *Gate[T]) Wait(ctx context.Context, bid Bid, wake func()) (place T, err error) {
 	granted := make(chan T, 1)
 	var refusal error
 	g.mu.Lock()
@@ -149,7 +149,7 @@ func (g *Gate[T]) Wait(ctx context.Context, claim Claim, wake func()) (place T, 
 		return place, failure.New(failure.Overloaded, "%d transactions are waiting for data that others keep changing", maxWaiting)
 	}
 	deadline, _ := ctx.Deadline()
-	g.waiting, g.retries = append(g.waiting, waiter[T]{granted, &refusal, claim, time.Now(), deadline, 0}), g.retries-1
+	g.waiting, g.retries = append(g.waiting, waiter[T]{granted, &refusal, bid, time.Now(), deadline, 0}), g.retries-1
 	g.mu.Unlock()
 	g.arrival.Broadcast()
 	wake()
@@ -203,7 +203,7 @@ func (g *Gate[T]) Admit(base uint64) (admit func(open []uint64, linked bool) (gr
 		if admitted == limit || time.Since(began) >= maxBuildTime || len(open) >= g.abreast() {
 			return nil, 0
 		}
-		suits := func(c Claim) bool {
+		suits := func(c Bid) bool {
 			clashes := c.Topic != 0 && slices.Contains(open, c.Topic) || c.Alone && (linked || len(open) > 0)
 			return c.Needs <= base && !clashes
 		}
@@ -249,7 +249,7 @@ func (g *Gate[T]) begin(now time.Time) int {
 	return max(g.grown, shortChain)
 }
 
-func (g *Gate[T]) next(suits func(Claim) bool, admitted int, linger bool) waiter[T] {
+func (g *Gate[T]) next(suits func(Bid) bool, admitted int, linger bool) waiter[T] {
 	oldest := (admitted+1)%oldestEvery == 0
 	for {
 		arrival := g.arrival.Next()
@@ -287,11 +287,11 @@ func (g *Gate[T]) RetriesTake(d time.Duration) {
 	g.retriesDue = time.Now().Add(d)
 }
 
-func (g *Gate[T]) take(suits func(Claim) bool, oldest bool) (taken waiter[T], expected bool) {
+func (g *Gate[T]) take(suits func(Bid) bool, oldest bool) (taken waiter[T], expected bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	hasTime := g.hasTime()
-	fits := func(w waiter[T]) bool { return suits(w.Claim) && hasTime(w) }
+	fits := func(w waiter[T]) bool { return suits(w.Bid) && hasTime(w) }
 	i := slices.IndexFunc(g.waiting, fits)
 	if i < 0 {
 		return taken, g.retries > 0

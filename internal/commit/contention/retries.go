@@ -13,7 +13,7 @@ const recogniseWithin = lingerTime / 2
 
 // Retries guesses which rows a transaction will want before it has named them. Nothing ties a retry to the attempt that
 // lost, except that it begins at once. So a round's losers hear of their conflicts one at a time, and whatever begins
-// next inherits the [Claim.Subject]. A wrong guess changes only the order of the line.
+// next inherits the [Bid.Subject]. A wrong guess changes only the order of the line.
 //
 // It is safe for concurrent use, and the zero value is ready.
 type Retries struct {

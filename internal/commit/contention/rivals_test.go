@@ -52,7 +52,7 @@ func TestSubjectsTakeTurnsAsRivals(t *testing.T) {
 		lineUp := func(subjects string) {
 			for _, s := range subjects {
 				go func() {
-					_, _ = g.Wait(t.Context(), Claim{Subject: uint64(s - '?')}, func() {})
+					_, _ = g.Wait(t.Context(), Bid{Subject: uint64(s - '?')}, func() {})
 					ran <- s
 				}()
 				time.Sleep(ms)

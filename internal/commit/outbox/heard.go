@@ -105,7 +105,7 @@ func (o *Outbox) saveHeard() {
 }
 
 func (o *Outbox) saveRecord(kind byte, value []byte) (saved bool) {
-	if !o.Disk.Claim(bytesPerWrite) {
+	if !o.Disk.Allot(bytesPerWrite) {
 		return false
 	}
 	batch := o.Disk.NewBatch()

@@ -374,7 +374,7 @@ func (o *Outbox) enqueue(tx *wire.Transaction, begin func(string) error) error {
 	if len(o.waiting) >= MaxQueued {
 		return failure.New(failure.Overloaded, "%d writes are already queued for this strand", MaxQueued)
 	}
-	if !o.Disk.Claim(len(tx.GetProgram()) + len(tx.GetKey()) + bytesPerWrite) {
+	if !o.Disk.Allot(len(tx.GetProgram()) + len(tx.GetKey()) + bytesPerWrite) {
 		return errNoRoom
 	}
 	id := ID{o.last.Incarnation, o.last.Sequence + 1}

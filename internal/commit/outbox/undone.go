@@ -79,7 +79,7 @@ func (o *Outbox) saveUndoings() {
 			changed[ordinal], bytes = w, bytes+proto.Size(w)+bytesPerWrite
 		}
 	}
-	if len(changed) == 0 || o.Disk.Claim(bytes) && o.putAll(changed, commitUnsynced) == nil {
+	if len(changed) == 0 || o.Disk.Allot(bytes) && o.putAll(changed, commitUnsynced) == nil {
 		o.savedRestore = latest
 	}
 }

@@ -97,7 +97,7 @@ func TestATransactionRunsOnAVoterAndAgainAfterAConflict(t *testing.T) {
 		return tx.Finish(w.ctx, true)
 	}))
 	w.wantPaid("rival", "after 1")
-	w.wantCode(errOf(p.Transactions().Begin(w.ctx, txn.Options{Level: txn.Stale})), failure.Invalid)
+	w.wantCode(errOf(p.Transactions().Begin(w.ctx, txn.Options{Freshness: txn.Stale})), failure.Invalid)
 }
 
 func TestItRefusesStorage(t *testing.T) {

@@ -92,7 +92,7 @@ func TestALinkEndsAfterItsLifetimeWhateverTheOnlyVotersClockDoes(t *testing.T) {
 func TestATransactionThatWritesNothingIsNotConfirmedOnAWrongClock(t *testing.T) {
 	run(t, 3, 1, func(c *cluster) {
 		phone := c.devices[3]
-		for _, o := range []txn.Options{{Level: txn.Remote, ReadOnly: true}, {Level: txn.Optimistic}, {Level: txn.Chained}} {
+		for _, o := range []txn.Options{{Freshness: txn.Remote, ReadOnly: true}, {Freshness: txn.Optimistic}, {Freshness: txn.Chained}} {
 			for _, wrong := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
 				phone.stop()
 				phone.clockError.Store(int64(wrong))
@@ -105,7 +105,7 @@ func TestATransactionThatWritesNothingIsNotConfirmedOnAWrongClock(t *testing.T) 
 					return tx.Finish(c.Context(), true)
 				})
 				if off := time.Until(seen); err != nil || off.Abs() > time.Minute {
-					c.Errorf("at level %d the time was %v off: %v", o.Level, off, err)
+					c.Errorf("at level %d the time was %v off: %v", o.Freshness, off, err)
 				}
 			}
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/transactions/txn"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster"
 	"github.com/strandline/strandline/internal/trust/witness"
@@ -288,7 +289,7 @@ func (d *device) mustExec(sql ...string) strand.Receipt {
 const increment = "UPDATE t SET n = n + 1"
 
 // count reads the counter.
-func (d *device) count(level strand.Level) (n int64, err error) {
+func (d *device) count(level txn.Freshness) (n int64, err error) {
 	reading, err := d.strand().Read(d.Context(), level)
 	if err != nil {
 		return 0, err
@@ -304,7 +305,7 @@ func (d *device) count(level strand.Level) (n int64, err error) {
 	return n, err
 }
 
-func (d *device) wantCount(level strand.Level, want int64) {
+func (d *device) wantCount(level txn.Freshness, want int64) {
 	d.Helper()
 	if got, err := d.count(level); got != want || err != nil {
 		d.Fatalf("%s counts %d (%v), want %d", d.name, got, err, want)

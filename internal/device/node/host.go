@@ -64,7 +64,7 @@ func (h *Host) start() {
 	h.spawn(h.deleteSpareCopies)
 	if h.tender != nil {
 		h.spawn(h.reclaimRoom)
-		h.spawn(h.trimHistories)
+		h.spawn(h.trimChangelogs)
 		h.spawn(h.countAbandoned)
 		h.spawn(func() { h.tender.Run(h.ctx) })
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/transactions/txn"
 )
 
 func TestAHostThatIsBeingAddedIsNotCalledAStranger(t *testing.T) {
@@ -18,7 +19,7 @@ func TestAHostThatIsBeingAddedIsNotCalledAStranger(t *testing.T) {
 		var calls sync.WaitGroup
 		defer calls.Wait()
 		for after := time.Duration(0); after < 30*oneWay; after += oneWay / 2 {
-			for _, level := range []strand.Level{strand.Fresh, strand.Stale} {
+			for _, level := range []txn.Freshness{strand.Fresh, strand.Stale} {
 				calls.Go(func() {
 					time.Sleep(after)
 					if !host.holdsStrand() {

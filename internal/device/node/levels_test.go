@@ -61,8 +61,8 @@ func (c *cluster) followersOf(leader *device) []*device {
 	return slices.DeleteFunc(slices.Clone(c.devices[:3]), func(d *device) bool { return d == leader })
 }
 
-func (d *device) incrementInteractively(at txn.Level) error {
-	tx, err := d.strand().Transactions().Begin(d.Context(), txn.Options{Level: at})
+func (d *device) incrementInteractively(at txn.Freshness) error {
+	tx, err := d.strand().Transactions().Begin(d.Context(), txn.Options{Freshness: at})
 	if err != nil {
 		return err
 	}

@@ -88,7 +88,7 @@ func TestStatusTellsOfSalvagedRecords(t *testing.T) {
 }
 
 func (d *device) beginOptimistically() *txn.Tx {
-	tx, err := d.strand().Transactions().Begin(d.Context(), txn.Options{Level: txn.Optimistic})
+	tx, err := d.strand().Transactions().Begin(d.Context(), txn.Options{Freshness: txn.Optimistic})
 	d.must(err)
 	return tx
 }

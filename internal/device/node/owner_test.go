@@ -20,7 +20,7 @@ func TestAStrandKeepsItsCommitsWhateverMeetsItsFolding(t *testing.T) {
 		acts := []func(*device){
 			func(d *device) { d.node.Panicked(id) },
 			func(d *device) { _, _ = d.node.Health(d.Context()) },
-			func(d *device) { d.node.Unopened(); d.node.MayKeepHistory() },
+			func(d *device) { d.node.Unopened(); d.node.MayKeepChangelog() },
 			func(d *device) { stopped.Store(d, true); _ = d.node.Close() },
 			func(d *device) {
 				if s, err := d.node.Strand("s"); err == nil {

@@ -12,7 +12,7 @@ import (
 
 // Its caller has asked to start before the device knows what is current. In return, each read says so, and no ending vouches for an old one.
 func TestAnOptimisticTransactionLabelsAnOldRowAndNeverEndsWellOnIt(t *testing.T) {
-	for _, level := range []txn.Level{txn.Optimistic, txn.Chained} {
+	for _, level := range []txn.Freshness{txn.Optimistic, txn.Chained} {
 		for _, commit := range []bool{false, true} {
 			for _, want := range []error{nil, failure.Conflict, failure.NoQuorum} {
 				t.Run(fmt.Sprint(level, commit, want), func(t *testing.T) { testOptimisticEnding(t, level, commit, want) })
@@ -21,7 +21,7 @@ func TestAnOptimisticTransactionLabelsAnOldRowAndNeverEndsWellOnIt(t *testing.T)
 	}
 }
 
-func testOptimisticEnding(t *testing.T, level txn.Level, commit bool, want error) {
+func testOptimisticEnding(t *testing.T, level txn.Freshness, commit bool, want error) {
 	run(t, 1, 1, func(c *cluster) {
 		voter, phone := c.devices[0], c.devices[1]
 		phone.awaitFresh(0)
@@ -29,7 +29,7 @@ func testOptimisticEnding(t *testing.T, level txn.Level, commit bool, want error
 		if want != nil {
 			voter.mustExec(increment)
 		}
-		tx, err := phone.strand().Transactions().Begin(c.Context(), txn.Options{Level: level})
+		tx, err := phone.strand().Transactions().Begin(c.Context(), txn.Options{Freshness: level})
 		c.must(err)
 		r, err := tx.Run(c.Context(), programs.Statement{SQL: "SELECT n FROM t"})
 		c.must(err)

@@ -20,7 +20,7 @@ func TestAReadLeavesOutAQueuedWriteThatTheTimeWouldNowFail(t *testing.T) {
 			c.must(err)
 		}
 		want := func(count int64, followsClock bool) {
-			tx, err := phone.strand().Transactions().Begin(c.Context(), txn.Options{Level: txn.Queued, ReadOnly: true})
+			tx, err := phone.strand().Transactions().Begin(c.Context(), txn.Options{Freshness: txn.Queued, ReadOnly: true})
 			c.must(err)
 			defer tx.Close()
 			r, err := tx.Run(c.Context(), programs.Statement{SQL: "SELECT n FROM t"})

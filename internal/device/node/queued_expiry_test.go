@@ -18,7 +18,7 @@ func TestAReadWithQueuedWritesJudgesExpiryByTheStrandsTime(t *testing.T) {
 		c.isolate(phone)
 		_, err := phone.strand().Outbox().Add(phone.Context(), phone.program(increment), "", time.Now().Add(time.Hour))
 		c.must(err)
-		tx, err := phone.strand().Transactions().Begin(c.Context(), txn.Options{Level: txn.Queued, ReadOnly: true})
+		tx, err := phone.strand().Transactions().Begin(c.Context(), txn.Options{Freshness: txn.Queued, ReadOnly: true})
 		c.must(err)
 		defer tx.Close()
 		r, err := tx.Run(c.Context(), programs.Statement{SQL: "SELECT n FROM t"})

@@ -20,7 +20,7 @@ import (
 
 // The old leader commits, and its verdict is lost. The upgraded one refuses the copy that is sent again, for its form.
 func TestARefusalForItsFormIsNoVerdictOnACommitThatWasInFlight(t *testing.T) {
-	for _, at := range []txn.Level{txn.Fresh, txn.Remote} {
+	for _, at := range []txn.Freshness{txn.Fresh, txn.Remote} {
 		t.Run(fmt.Sprint(at), func(t *testing.T) {
 			run(t, 1, 0, func(c *cluster) {
 				c.devices[0].stop()

@@ -17,7 +17,7 @@ func TestTheTimeOfflineCountsASleepThatTheNodeWasNotToldOf(t *testing.T) {
 		voter.crash()
 		const slept = 8 * time.Hour
 		phone.clockError.Store(int64(slept))
-		tx, err := phone.strand().Transactions().Begin(c.Context(), txn.Options{Level: txn.Stale, ReadOnly: true})
+		tx, err := phone.strand().Transactions().Begin(c.Context(), txn.Options{Freshness: txn.Stale, ReadOnly: true})
 		c.must(err)
 		defer tx.Close()
 		r, err := tx.Run(c.Context(), programs.Statement{SQL: "SELECT unixepoch()"})

@@ -109,7 +109,7 @@ func TestAReadOnADiskThatHangsForReadsEndsByItsDeadline(t *testing.T) {
 		}
 		return nil
 	})
-	tx, err := d.strand().Transactions().Begin(t.Context(), txn.Options{Level: txn.Optimistic})
+	tx, err := d.strand().Transactions().Begin(t.Context(), txn.Options{Freshness: txn.Optimistic})
 	d.must(err)
 	defer tx.Close()
 	_, err = tx.Run(t.Context(), programs.Statement{SQL: "SELECT 1"})

@@ -110,7 +110,7 @@ func (m *move) hasStalled(ctx context.Context, n *newcomer) bool {
 	if time.Since(n.since) <= allowed {
 		return false
 	}
-	lacking, err := m.guest.HistoryLacking(ctx, n.host)
+	lacking, err := m.guest.ChangelogLacking(ctx, n.host)
 	if err != nil { // its link may be full, so one silence proves nothing
 		return time.Since(n.since) > allowed+leastCopyTime/2
 	} else if lacking == 0 || lacking >= n.lacking { // 0 says that it has no archive

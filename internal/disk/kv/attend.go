@@ -50,7 +50,7 @@ type Plain struct {
 	overdue atomic.Pointer[<-chan struct{}]
 }
 
-func (*Plain) Claim(int) bool                  { return true }
+func (*Plain) Allot(int) bool                  { return true }
 func (*Plain) Exhausted() bool                 { return false }
 func (*Plain) Writable() error                 { return nil }
 func (*Plain) AwaitRoom(context.Context) error { return nil }

@@ -55,8 +55,8 @@ type Derivable interface {
 // Disk is a Store whose commits may wait for long, because it is full or has hung.
 type Disk interface {
 	Store
-	// Claim reports whether so many bytes may be queued, and if so counts them as taken.
-	Claim(bytes int) bool
+	// Allot reports whether so many bytes may be queued, and if so counts them as taken.
+	Allot(bytes int) bool
 	// Exhausted reports that there is too little space even to queue a write.
 	Exhausted() bool
 	// Writable returns [ErrFull] if a commit would wait for space, and AwaitRoom returns once none would.

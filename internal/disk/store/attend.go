@@ -169,28 +169,28 @@ func (kv *keyValues) AwaitRoom(ctx context.Context) error {
 	}
 }
 
-// claimsLast is the least time for which a claim counts, since the free space shows a write's whole cost only later.
-const claimsLast = 2 * time.Second
+// allotmentsLast is the least time for which an allotment counts, since the free space shows a write's whole cost only later.
+const allotmentsLast = 2 * time.Second
 
-// claims are the bytes that were granted in the present period of claimsLast, and in the one before.
-type claims struct {
+// allotments are the bytes that were granted in the present period of allotmentsLast, and in the one before.
+type allotments struct {
 	since        time.Time
 	newer, older int64
 }
 
-// Claim reports whether so many bytes may be queued, and if so counts them as taken.
-func (h *health) Claim(bytes int) bool {
+// Allot reports whether so many bytes may be queued, and if so counts them as taken.
+func (h *health) Allot(bytes int) bool {
 	if h.Exhausted() {
 		return false
 	}
 	free, cost := h.beyond(lastReserve), writeCost*int64(bytes)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	c := &h.claims
-	if age := time.Since(c.since); age >= 2*claimsLast {
-		*c = claims{since: time.Now()}
-	} else if age >= claimsLast {
-		*c = claims{since: time.Now(), older: c.newer}
+	c := &h.allotments
+	if age := time.Since(c.since); age >= 2*allotmentsLast {
+		*c = allotments{since: time.Now()}
+	} else if age >= allotmentsLast {
+		*c = allotments{since: time.Now(), older: c.newer}
 	}
 	if cost+c.newer+c.older > free {
 		return false

@@ -74,10 +74,10 @@ type health struct {
 	refused atomic.Pointer[time.Time] // when a write last failed for lack of space, if ever
 	watched atomic.Int32              // the length of waiting
 
-	mu        sync.Mutex
-	waiting   map[uint64]time.Time // when each unfinished commit or sync began
-	nextWatch uint64
-	claims    claims
+	mu         sync.Mutex
+	waiting    map[uint64]time.Time // when each unfinished commit or sync began
+	nextWatch  uint64
+	allotments allotments
 }
 
 // space is one measurement of the disk, in bytes. It is never changed.

@@ -55,8 +55,8 @@ type admission struct {
 	toldAway *[rememberedKeys]absence
 }
 
-// claim is what admission goes by.
-type claim struct {
+// plea is what admission goes by.
+type plea struct {
 	// These are hashes of the strand that a request names, and of its idempotency key. That is 0 if it has none.
 	strand, key uint64
 	// patience is how long its client will wait, or 0 if it hasn't said. It may have waited for a part of that already.
@@ -70,7 +70,7 @@ type claim struct {
 }
 
 type waiter struct {
-	claim
+	plea
 	since time.Time
 	// answer is called once, under the lock.
 	answer func(admitted bool)
@@ -110,7 +110,7 @@ func (a *admission) close() (err error) {
 }
 
 // admit waits until a request may start, and reports false if it is refused.
-func (a *admission) admit(c claim) bool {
+func (a *admission) admit(c plea) bool {
 	answer := make(chan bool, 1)
 	return a.arrive(time.Now(), c, func(admitted bool) { answer <- admitted }) || <-answer
 }
@@ -135,7 +135,7 @@ func (a *admission) isRefusing(now time.Time) bool {
 }
 
 // arrive reports whether a request may start at once. If not, answer is called later, and must not block.
-func (a *admission) arrive(now time.Time, c claim, answer func(admitted bool)) bool {
+func (a *admission) arrive(now time.Time, c plea, answer func(admitted bool)) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	early := !c.queues && a.isEarly(now, c.key)
@@ -144,7 +144,7 @@ func (a *admission) arrive(now time.Time, c claim, answer func(admitted bool)) b
 		a.sendByte()
 		return true
 	}
-	w := &waiter{claim: c, since: now, answer: answer}
+	w := &waiter{plea: c, since: now, answer: answer}
 	if early {
 		a.refused.add(now, w)
 		return false

@@ -27,7 +27,7 @@ func stalledAdmission(t *testing.T) *admission {
 }
 
 // ask makes a request. It returns where the answer will come, or nil if the request may start at once.
-func (a *admission) ask(at time.Time, c claim) chan bool {
+func (a *admission) ask(at time.Time, c plea) chan bool {
 	answer := make(chan bool, 1)
 	if c.patience = cmp.Or(c.patience, timing.Patience); a.arrive(at, c, func(admitted bool) { answer <- admitted }) {
 		return nil
@@ -38,7 +38,7 @@ func (a *admission) ask(at time.Time, c claim) chan bool {
 // offer makes n requests at a time, and returns those that have to wait.
 func (a *admission) offer(n int, at time.Time) (waiting []chan bool) {
 	for range n {
-		if w := a.ask(at, claim{}); w != nil {
+		if w := a.ask(at, plea{}); w != nil {
 			waiting = append(waiting, w)
 		}
 	}
@@ -104,7 +104,7 @@ func TestAStandingQueueServesTheNewestAndRefusesAtAPace(t *testing.T) {
 func TestAQuietStrandIsServedBesideAFlood(t *testing.T) {
 	a, now := stalledAdmission(t), time.Now()
 	a.offer(1000, now)
-	quiet := []chan bool{a.ask(now, claim{strand: 1}), a.ask(now, claim{strand: 1})}
+	quiet := []chan bool{a.ask(now, plea{strand: 1}), a.ask(now, plea{strand: 1})}
 	a.offer(1000, now)
 	a.endRound(now.Add(2*timing.StandingWait), 1)
 	if admitted, _ := told(quiet); admitted != len(quiet) {
@@ -115,14 +115,14 @@ func TestAQuietStrandIsServedBesideAFlood(t *testing.T) {
 func TestACallerThatComesBackEarlyGetsNoPlaceInLine(t *testing.T) {
 	a, now := stalledAdmission(t), time.Now()
 	a.offer(2*startsPerCore, now)
-	first := a.ask(now, claim{key: 7})
+	first := a.ask(now, plea{key: 7})
 	now = now.Add(2 * timing.StandingWait)
 	a.endRound(now, 1)
-	early, other := a.ask(now, claim{key: 7}), a.ask(now, claim{key: 8})
+	early, other := a.ask(now, plea{key: 7}), a.ask(now, plea{key: 8})
 	a.endRound(now, 1)
 	a.offer(startsPerCore-1, now)
 	now = now.Add(timing.StayAway)
-	punctual := a.ask(now, claim{key: 7})
+	punctual := a.ask(now, plea{key: 7})
 	a.endRound(now, 1)
 	if <-first || <-early || !<-other || !<-punctual {
 		t.Error("the first and the early try should be refused, and no other")
@@ -134,7 +134,7 @@ func TestARefusalIsGivenBeforeItsClientWouldGiveUp(t *testing.T) {
 	a.offer(2000, now)
 	var hurried []chan bool
 	for range 10 * refusalsPerCore {
-		hurried = append(hurried, a.ask(now, claim{patience: time.Second}))
+		hurried = append(hurried, a.ask(now, plea{patience: time.Second}))
 	}
 	a.endRound(now.Add(900*time.Millisecond), 1)
 	if _, refused := told(hurried); refused != len(hurried) {

@@ -25,7 +25,7 @@ func saveBackup(ctx context.Context, c call, q jsonapi.Backup) (any, error) {
 
 // sendBackup takes no room on the node's disk, which may be full.
 func (s *Server) sendBackup(ctx context.Context, c call) (any, error) {
-	level, err := snapshotLevel(c)
+	level, err := snapshotFreshness(c)
 	if err != nil {
 		return nil, err
 	}

@@ -176,7 +176,7 @@ func (g *gate) submit(s *socket, request glance) {
 			g.refuse(s, isHrana, size)
 		}
 	}
-	if g.admission.arrive(arrived, request.claim, answer) {
+	if g.admission.arrive(arrived, request.plea, answer) {
 		answer(true)
 	}
 }

@@ -12,7 +12,7 @@ import (
 // glance is what the gate needs to know of a request that would start SQL. It is read with no allocation, and
 // understands only the plain requests that clients usually send. Package http deals with all others.
 type glance struct {
-	claim
+	plea
 	isHrana       bool
 	authorization []byte
 	// head and size are the lengths of the request without its body, and with it.

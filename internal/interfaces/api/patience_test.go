@@ -23,7 +23,7 @@ type floodCaller struct {
 func (c floodCaller) hungUp() bool { return c.flood.now.After(c.leaves) }
 
 func (f *flood) send() {
-	w := &waiter{since: f.now, claim: claim{caller: floodCaller{f, f.now.Add(f.patience)}}}
+	w := &waiter{since: f.now, plea: plea{caller: floodCaller{f, f.now.Add(f.patience)}}}
 	if f.stated {
 		w.patience = f.patience
 	}

@@ -15,9 +15,9 @@ func TestQueueingWaitsItsTurnAndIsNeverRefused(t *testing.T) {
 	a, now := stalledAdmission(t), time.Now()
 	seen.key = 7
 	a.offer(startsPerCore, now)
-	direct := a.ask(now, claim{strand: seen.strand, key: seen.key})
+	direct := a.ask(now, plea{strand: seen.strand, key: seen.key})
 	for range 2 * startsPerCore {
-		a.ask(now, claim{strand: seen.strand})
+		a.ask(now, plea{strand: seen.strand})
 	}
 	a.lastRefusal, now = now.Add(2*timing.StandingWait), now.Add(2*timing.StandingWait)
 	a.endRound(now, 1)
@@ -27,7 +27,7 @@ func TestQueueingWaitsItsTurnAndIsNeverRefused(t *testing.T) {
 
 	var queued []chan bool // under the key that was told to stay away
 	for range 5 * startsPerCore {
-		queued = append(queued, a.ask(now, seen.claim))
+		queued = append(queued, a.ask(now, seen.plea))
 	}
 	admitted := 0
 	for range 20 {

@@ -102,7 +102,7 @@ func (s *Server) admit(r *http.Request, strand string) error {
 	if passageOf(r).admitted {
 		return nil
 	}
-	c := claim{strand: maphash.String(hashSeed, strand), queues: strings.HasSuffix(r.Pattern, "/outbox")}
+	c := plea{strand: maphash.String(hashSeed, strand), queues: strings.HasSuffix(r.Pattern, "/outbox")}
 	if deadline, ok := r.Context().Deadline(); ok {
 		c.patience = max(time.Until(deadline), 1)
 	}

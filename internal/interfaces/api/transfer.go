@@ -24,6 +24,7 @@ import (
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/transactions/txn"
 )
 
 // A path may name another file for a client than for the node, or none: a service has its own /tmp, and a container
@@ -125,7 +126,7 @@ func createUpload(dir string) (*os.File, error) {
 // A download sends a reply that is not JSON.
 type download func(http.ResponseWriter)
 
-func snapshotLevel(c call) (strand.Level, error) {
+func snapshotFreshness(c call) (txn.Freshness, error) {
 	switch given := jsonapi.Level(c.URL.Query().Get("read")); given {
 	case "", jsonapi.Fresh:
 		return strand.Fresh, nil
@@ -138,7 +139,7 @@ func snapshotLevel(c call) (strand.Level, error) {
 
 // snapshotPages sends what an export is made from. It takes no room on the node's disk, which may be full.
 func (s *Server) snapshotPages(ctx context.Context, c call) (any, error) {
-	level, err := snapshotLevel(c)
+	level, err := snapshotFreshness(c)
 	if err != nil {
 		return nil, err
 	}

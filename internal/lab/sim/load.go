@@ -141,7 +141,7 @@ func (c client) queue() {
 }
 
 // inTransaction runs fn on a snapshot.
-func (c client) inTransaction(ctx context.Context, level strand.Level, fn func(*localtxn.Reading, *engine.Tx) error) error {
+func (c client) inTransaction(ctx context.Context, level txn.Freshness, fn func(*localtxn.Reading, *engine.Tx) error) error {
 	reading, err := c.strand.Read(ctx, level)
 	if err != nil {
 		return err
@@ -172,9 +172,9 @@ func (c client) payInteractively() { _ = c.attempt(c.world.newTransfer(), c.anyW
 
 // How each URL begins a transaction that writes.
 var (
-	byDefault      = txn.Options{Level: txn.Fresh, Declared: true}
-	optimistically = txn.Options{Level: txn.Chained}
-	onAVoter       = txn.Options{Level: txn.Remote, Declared: true}
+	byDefault      = txn.Options{Freshness: txn.Fresh, Declared: true}
+	optimistically = txn.Options{Freshness: txn.Chained}
+	onAVoter       = txn.Options{Freshness: txn.Remote, Declared: true}
 )
 
 func (c client) anyWay() txn.Options { return oneOf(c.world.dice, optimistically, byDefault, onAVoter) }

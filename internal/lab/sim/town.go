@@ -341,7 +341,7 @@ func (r replica) BatchOnce(ctx context.Context, key string, statements []load.St
 func (replica) Update(context.Context, func(load.Tx) error) error { return errors.ErrUnsupported }
 
 func (r replica) Query(ctx context.Context, q load.Statement) ([][]any, error) {
-	tx, err := r.strand.Transactions().Begin(ctx, txn.Options{Level: txn.Fresh, ReadOnly: true})
+	tx, err := r.strand.Transactions().Begin(ctx, txn.Options{Freshness: txn.Fresh, ReadOnly: true})
 	if err != nil {
 		return nil, err
 	}

@@ -70,7 +70,7 @@ func (s *Strand) Outlast(ctx context.Context, wait func(*Part) error) error {
 func (s *Strand) Name() string { return s.Part().Name() }
 
 // Confirm returns once the local replica is as current as asked.
-func (s *Strand) Confirm(ctx context.Context, fresh strand.Level) error {
+func (s *Strand) Confirm(ctx context.Context, fresh txn.Freshness) error {
 	if s.Part().KeepsNoCopy() && fresh != strand.Stale {
 		return s.Part().RenewOutline(ctx)
 	}
@@ -82,27 +82,23 @@ func (s *Strand) Confirm(ctx context.Context, fresh strand.Level) error {
 }
 
 // ReadsRemotely reports whether a voter answers such a read.
-func (s *Strand) ReadsRemotely(from txn.Level) bool {
+func (s *Strand) ReadsRemotely(from txn.Freshness) bool {
 	return from == txn.Remote || from != txn.Stale && s.Part().KeepsNoCopy()
 }
 
 // Roster is as of a fresh, stale or remote read.
-func (s *Strand) Roster(ctx context.Context, from txn.Level) (*roster.Roster, error) {
+func (s *Strand) Roster(ctx context.Context, from txn.Freshness) (*roster.Roster, error) {
 	if s.ReadsRemotely(from) {
 		return s.Part().AskRoster(ctx, true)
 	}
-	fresh := strand.Fresh
-	if from == txn.Stale {
-		fresh = strand.Stale
-	}
-	if err := s.Confirm(ctx, fresh); err != nil {
+	if err := s.Confirm(ctx, from); err != nil {
 		return nil, err
 	}
 	return s.Part().Roster()
 }
 
 // Settings is Roster for a caller that needs no other members. That is far shorter, and a confined member may have it.
-func (s *Strand) Settings(ctx context.Context, from txn.Level) (*roster.Roster, error) {
+func (s *Strand) Settings(ctx context.Context, from txn.Freshness) (*roster.Roster, error) {
 	if s.ReadsRemotely(from) {
 		return s.Part().AskRoster(ctx, false)
 	}

@@ -57,8 +57,8 @@ type ticket struct {
 	place
 }
 
-// claim is what a request asks of seats.
-type claim struct {
+// demand is what a request asks of seats.
+type demand struct {
 	pages int
 	// remaining is how many more the receiver says that it will ask for.
 	remaining uint32
@@ -66,7 +66,7 @@ type claim struct {
 }
 
 // admit reports whether a receiver may take some pages now, and otherwise how long it should wait.
-func (s *seats) admit(t *ticket, c claim, now time.Time) (wait time.Duration, admitted bool) {
+func (s *seats) admit(t *ticket, c demand, now time.Time) (wait time.Duration, admitted bool) {
 	s.review(now)
 	if c.pages == 0 && c.remaining <= smallTransfer {
 		return 0, true
@@ -89,7 +89,7 @@ func (s *seats) admit(t *ticket, c claim, now time.Time) (wait time.Duration, ad
 	return 0, true
 }
 
-func (t *ticket) sizeOf(c claim) size {
+func (t *ticket) sizeOf(c demand) size {
 	if t.took+c.pages > max(standingPages, 2*t.claimed) {
 		return unknownSize
 	}

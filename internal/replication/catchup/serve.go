@@ -123,7 +123,7 @@ type job struct {
 	request  *catchuppb.Request
 	log      Log
 	since    uint64
-	claim    claim
+	demand   demand
 	visit    *visit
 	snapshot *store.Snapshot // retained
 	tail     *tail
@@ -133,7 +133,7 @@ type job struct {
 
 func newJob(h Holdings, r *catchuppb.Request) *job {
 	weight := len(r.GetGet().GetPages()) + logWeight(uint64(r.GetTail().GetLength()))
-	return &job{request: r, log: h.Log, since: h.Since, claim: claim{weight, r.GetRemaining(), h.Pressing}}
+	return &job{request: r, log: h.Log, since: h.Since, demand: demand{weight, r.GetRemaining(), h.Pressing}}
 }
 
 func (j *job) recycle() {
@@ -208,9 +208,9 @@ func (d *Donor) receive(who visitor, h Holdings, j *job) (refusal *catchuppb.Rep
 		return refuse(catchuppb.Refusal_BEHIND)
 	}
 	if open := r.GetOpen(); open.GetHelped() {
-		j.claim.remaining = 0
+		j.demand.remaining = 0
 	} else if open != nil && r.GetRemaining() == 0 {
-		j.claim.remaining = estimate(head, h.Log, open)
+		j.demand.remaining = estimate(head, h.Log, open)
 	}
 	return d.admit(who, head, j)
 }
@@ -229,7 +229,7 @@ func estimate(head *store.Snapshot, log Log, open *catchuppb.Open) uint32 {
 
 // refer adds peers to the answer to an Open for a large transfer. A receiver with no pages has no roster to call them by.
 func (j *job) refer(reply *catchuppb.Reply, h Holdings) *catchuppb.Reply {
-	if j.request.GetOpen().GetExtent() > 0 && j.claim.remaining > smallTransfer && h.Peers != nil {
+	if j.request.GetOpen().GetExtent() > 0 && j.demand.remaining > smallTransfer && h.Peers != nil {
 		for _, peer := range h.Peers() {
 			reply.Peers = append(reply.Peers, peer[:])
 		}
@@ -255,7 +255,7 @@ func (d *Donor) admit(who visitor, head *store.Snapshot, j *job) (refusal *catch
 	// Digests are never rationed, since they let the receiver take its pages from someone else.
 	wait, admitted := minReturnIn, d.queued < maxQueued
 	if admitted && r.GetCompare() == nil {
-		wait, admitted = d.seats.admit(&v.ticket, j.claim, now)
+		wait, admitted = d.seats.admit(&v.ticket, j.demand, now)
 	} else if admitted && v.seated {
 		v.ticket.last = now // comparing is part of the transfer for which it has the seat
 	}

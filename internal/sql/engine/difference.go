@@ -81,11 +81,11 @@ func (d *differ) compare() error {
 		return make([]any, len(o))
 	}
 	for _, o := range before {
-		if in(after, o)[name] == nil && hasHistory(text(o[name])) {
+		if in(after, o)[name] == nil && isRecorded(text(o[name])) {
 			d.Objects = append(d.Objects, ObjectChange{Type: text(o[kind]), Name: text(o[name]), Old: text(o[definition])})
 		}
 	}
-	for _, o := range slices.DeleteFunc(after, func(o []any) bool { return !hasHistory(text(o[name])) }) {
+	for _, o := range slices.DeleteFunc(after, func(o []any) bool { return !isRecorded(text(o[name])) }) {
 		old := in(before, o)
 		if old[definition] != o[definition] {
 			d.Objects = append(d.Objects, ObjectChange{text(o[kind]), text(o[name]), text(old[definition]), text(o[definition])})

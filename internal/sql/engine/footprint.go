@@ -52,7 +52,7 @@ func (o *overwrites) expect(c *conn, p *prepared) error {
 	o.named, o.sets = p.writes, p.sets
 	clear(o.keyed)
 	for _, name := range p.writes {
-		if !hasHistory(name) {
+		if !isRecorded(name) {
 			continue
 		}
 		t, err := c.describeTable(name)

@@ -134,7 +134,7 @@ func (c *conn) expectTouches(p *prepared) error {
 }
 
 func (c *conn) noteTouch(row *sqlite3.PreUpdateData) {
-	if row.Schema != "main" || !hasHistory(row.Table) {
+	if row.Schema != "main" || !isRecorded(row.Table) {
 		return
 	}
 	t := &c.touches

@@ -38,8 +38,8 @@ type StoredTable struct {
 	defaults map[int]any
 }
 
-// hasHistory reports whether a table's changes are any member's business.
-func hasHistory(table string) bool {
+// isRecorded reports whether a table's changes are any member's business.
+func isRecorded(table string) bool {
 	return !isInternal(table) && !sqltext.HasPrefix(table, sqltext.PrivatePrefix)
 }
 

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// claimLife is how long the user is told of a claim. Each search for the voters renews one whose bearer is online.
-	claimLife = 10 * time.Minute
+	// rumourLife is how long the user is told of a rumour. Each search for the voters renews one whose bearer is online.
+	rumourLife = 10 * time.Minute
 	// warningLife is how long the user is told that the old voters have said nothing of a recovery.
 	warningLife = 24 * time.Hour
 
@@ -30,8 +30,8 @@ func (a *Arbiter) Advice() string {
 	if a.Membership().Halted() {
 		return haltedAdvice
 	}
-	c := a.claim.Load()
-	if c == nil || time.Since(c.at) > claimLife {
+	c := a.rumour.Load()
+	if c == nil || time.Since(c.at) > rumourLife {
 		return ""
 	}
 	recovery, r := c.recovery, a.State().Roster

@@ -71,14 +71,14 @@ type Options struct {
 type Arbiter struct {
 	Options
 	checking, delivering, pursuing, summoning atomic.Bool
-	// added is signalled when there may be a new notice, and shown when there is a new claim.
+	// added is signalled when there may be a new notice, and shown when there is a new rumour.
 	added, shown task.Signal
 	// told has a key for each recovered history whose notice needs no more delivering in this run.
 	told sync.Map
 	// rulings has, for each history that a notice is for, the [wire.Ruling] of its last delivery.
 	rulings sync.Map
-	// claim is the recovery that was last shown to the device, and refuted the last that its history rejected.
-	claim   atomic.Pointer[claim]
+	// rumour is the recovery that was last shown to the device, and refuted the last that its history rejected.
+	rumour  atomic.Pointer[rumour]
 	refuted atomic.Pointer[wire.Council]
 }
 
@@ -100,7 +100,7 @@ func (a *Arbiter) Review() {
 
 // Moved is Start, for a device that has just moved to another history.
 func (a *Arbiter) Moved() {
-	a.claim.Store(nil)
+	a.rumour.Store(nil)
 	a.rulings.Clear()
 	a.added.Broadcast()
 	a.Start()

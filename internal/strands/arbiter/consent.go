@@ -66,7 +66,7 @@ func (a *Arbiter) Follow(ctx context.Context, named *wire.Council, consent Conse
 
 // followTo does nothing if the device is on the named history already, or past it.
 func (a *Arbiter) followTo(ctx context.Context, named *wire.Council, consent Consent) error {
-	m, err := a.awaitClaim(ctx, named)
+	m, err := a.awaitRumour(ctx, named)
 	if err != nil || a.isOnOrPast(council.History(named)) {
 		return err
 	}
@@ -126,8 +126,8 @@ func (a *Arbiter) checkMove(ctx context.Context, m Move, vouch council.MayRecove
 	}
 }
 
-// awaitClaim asks a link's voters for the signed councils that lead to its history, unless the device gets there by itself.
-func (a *Arbiter) awaitClaim(ctx context.Context, named *wire.Council) (Move, error) {
+// awaitRumour asks a link's voters for the signed councils that lead to its history, unless the device gets there by itself.
+func (a *Arbiter) awaitRumour(ctx context.Context, named *wire.Council) (Move, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, 2*timing.Search, ErrUnreached)
 	defer cancel()
 	history, began := council.History(named), time.Now()
@@ -138,7 +138,7 @@ func (a *Arbiter) awaitClaim(ctx context.Context, named *wire.Council) (Move, er
 	}
 	for !a.isOnOrPast(history) {
 		shown := a.shown.Next()
-		if c := a.claim.Load(); c != nil && !c.at.Before(began) {
+		if c := a.rumour.Load(); c != nil && !c.at.Before(began) {
 			if m, ok := a.MoveAlong(council.Through(c.chain, history), anyone); ok && council.History(m.To) == history {
 				return m, nil
 			}

@@ -42,9 +42,9 @@ type search struct {
 	// descent is the address's council, and those that have been proved to follow it.
 	descent []*wire.Council
 	forked  bool
-	// claims are what the relays' records say of the newest council.
-	claims map[claim]bool
-	asked  []ids.Device
+	// rumours are what the relays' records say of the newest council.
+	rumours map[rumour]bool
+	asked   []ids.Device
 	// heard holds the keys of the relays that have shown their records.
 	heard map[ids.Device]bool
 	// untried counts the relays whose first lookup has not ended. Any one may be the last with a true host's records.
@@ -62,7 +62,7 @@ func Find(ctx context.Context, d *member.Device, address invite.Link, ownRelays 
 	}
 	s := &search{
 		device: d, address: address, errands: map[ids.Strand][]string{ids.NewStrand(): address.Relays},
-		descent: []*wire.Council{first}, answers: map[ids.Device]Pool{}, claims: map[claim]bool{}, heard: map[ids.Device]bool{},
+		descent: []*wire.Council{first}, answers: map[ids.Device]Pool{}, rumours: map[rumour]bool{}, heard: map[ids.Device]bool{},
 	}
 	known, err := s.recall()
 	if err != nil {
@@ -118,7 +118,7 @@ func (s *search) await(ctx context.Context) (Pool, error) {
 		if err != nil {
 			return Pool{}, err
 		}
-		for s.traceClaims(ctx, heard) {
+		for s.traceRumours(ctx, heard) {
 		}
 		// A late answer or a record may have brought newer voters.
 		if found, refusal := s.agreed(); refusal != nil || found.Table != nil && s.isMajority(heard) {
@@ -151,7 +151,7 @@ func (s *search) isMajority(relays map[ids.Device]bool) bool {
 func (s *search) lookAt(ctx context.Context, relay string, pause time.Duration) {
 	look := func(kept bool) error {
 		return s.device.Network.Lookup(ctx, discovery.Tips(s.address.Strand, kept), []string{relay}, func(voter ids.Device, record []byte) {
-			s.noteClaim(relay, kept, voter, record)
+			s.noteRumour(relay, kept, voter, record)
 			s.ask(ctx, voter)
 		})
 	}

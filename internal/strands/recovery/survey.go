@@ -172,11 +172,11 @@ func (s Survivor) refresh(ctx context.Context, answers []progress) {
 
 // askStranger asks the device that last showed a recovery, unless it is among the known. A later history may be held only by such devices.
 func (s Survivor) askStranger(ctx context.Context, known []ids.Device) progress {
-	claimant := s.Claimant()
-	if claimant.IsZero() || slices.Contains(known, claimant) || s.state().Removed(claimant) {
+	bearer := s.Bearer()
+	if bearer.IsZero() || slices.Contains(known, bearer) || s.state().Removed(bearer) {
 		return progress{}
 	}
-	return s.askProgress(ctx, claimant)
+	return s.askProgress(ctx, bearer)
 }
 
 // isSaidToBeGone takes no word of a relay that may have turned the voter away, or that the voter may never have heard of.

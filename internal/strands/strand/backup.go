@@ -16,12 +16,13 @@ import (
 	"github.com/strandline/strandline/internal/replication/backup"
 	"github.com/strandline/strandline/internal/strands/recovery"
 	"github.com/strandline/strandline/internal/transactions/localtxn"
+	"github.com/strandline/strandline/internal/transactions/txn"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // ReadForBackup is [Strand.Read] for a device whose copy a recovery would take unasked: an admin's, or one that stores the strand.
-func (s *Strand) ReadForBackup(ctx context.Context, level Level) (*localtxn.Reading, error) {
-	r, err := s.Read(ctx, level)
+func (s *Strand) ReadForBackup(ctx context.Context, freshness txn.Freshness) (*localtxn.Reading, error) {
+	r, err := s.Read(ctx, freshness)
 	if err != nil {
 		return nil, err
 	}

@@ -10,15 +10,10 @@ import (
 	"github.com/strandline/strandline/internal/transactions/txn"
 )
 
-// Level says how current a read must be.
-type Level int
-
-// The levels.
+// The two that a read of the replica can have. A fresh one needs a quorum.
 const (
-	// Fresh reflects every commit acknowledged, to anyone, before the read began. It needs a quorum.
-	Fresh Level = iota
-	// Stale reads the local replica, after a moment's wait for this device's own commits.
-	Stale
+	Fresh = txn.Fresh
+	Stale = txn.Stale
 )
 
 // WaitReady returns once the device has a copy of the strand that it can read, or needs none.
@@ -36,8 +31,8 @@ func (s *Strand) WaitReady(ctx context.Context) error {
 }
 
 // Read returns a snapshot. Its position is never lower than that of an earlier one on this device.
-func (s *Strand) Read(ctx context.Context, level Level) (*localtxn.Reading, error) {
-	if level == Stale {
+func (s *Strand) Read(ctx context.Context, freshness txn.Freshness) (*localtxn.Reading, error) {
+	if freshness == Stale {
 		return s.reader.Stale(ctx, localtxn.OwnWritesWait)
 	}
 	return s.reader.Fresh(ctx)

@@ -18,7 +18,7 @@ import (
 )
 
 // AskChangelog puts queries to the voters.
-func (s *Strand) AskChangelog() changelog.Ask { return local.AskChangelog(s.remote.AskOfHistory) }
+func (s *Strand) AskChangelog() changelog.Ask { return local.AskChangelog(s.remote.AskOfChangelog) }
 
 // Cursors returns what this device has told its feeds' consumers.
 func (s *Strand) Cursors() *changelog.Cursors { return s.local.Cursors() }
@@ -32,14 +32,14 @@ func (h *histories) noteAbandoned(last *replica.Draft) error {
 	return cmp.Or(err, h.Cursors().Note(h.Context(), spans...))
 }
 
-// KeepsHistory reports whether the strand does, as far as this device knows.
-func (s *Strand) KeepsHistory() bool {
+// KeepsChangelog reports whether the strand does, as far as this device knows.
+func (s *Strand) KeepsChangelog() bool {
 	r, err := s.Roster()
 	return err == nil && r.Changelog.Keep != 0
 }
 
-// TrimHistory drops the records that no longer have room.
-func (s *Strand) TrimHistory() {
+// TrimChangelog drops the records that no longer have room.
+func (s *Strand) TrimChangelog() {
 	_, done, err := s.local.Bind(context.Background())
 	if err != nil {
 		return
@@ -50,8 +50,8 @@ func (s *Strand) TrimHistory() {
 	}
 }
 
-// HistoryLacking asks a storage device how many positions its archive lacks.
-func (s *Strand) HistoryLacking(ctx context.Context, device ids.Device) (uint64, error) {
+// ChangelogLacking asks a storage device how many positions its archive lacks.
+func (s *Strand) ChangelogLacking(ctx context.Context, device ids.Device) (uint64, error) {
 	answer, err := s.local.ArchiveOf(device, link.Urgent)(ctx, &changelogpb.Query{Progress: true}) // as bulk it would wait behind the history
 	return answer.GetLacking(), err
 }

@@ -12,21 +12,21 @@ type Facts interface {
 	Orphaned() bool
 	HasLoneHost() bool
 	LacksUnseated() bool
-	KeepsHistory() bool
+	KeepsChangelog() bool
 	MayHaveKey(id string) bool
 }
 
 // Summary is the [Facts] of a strand that is not open. The zero value is that of one of which nothing is known.
 type Summary struct {
-	guest                                                 *pool.Guest
-	hosted, orphaned, hasLoneHost, unseated, lacksHistory bool
+	guest                                                   *pool.Guest
+	hosted, orphaned, hasLoneHost, unseated, lacksChangelog bool
 	// keyTags has the start of each personal key's id.
 	keyTags string
 }
 
 // Summarize returns the strand's facts as they stand. To stay small, its guest bars only hosts.
 func (s *Strand) Summarize() *Summary {
-	summary := &Summary{nil, s.Hosted(), s.Orphaned(), s.HasLoneHost(), s.LacksUnseated(), !s.KeepsHistory(), s.keyTags()}
+	summary := &Summary{nil, s.Hosted(), s.Orphaned(), s.HasLoneHost(), s.LacksUnseated(), !s.KeepsChangelog(), s.keyTags()}
 	if g := s.asGuest(func(d roster.Device) bool { return d.Host }); g.ID == s.ID() {
 		summary.guest = &g
 	}
@@ -53,5 +53,5 @@ func (s *Summary) HasLoneHost() bool { return s.hasLoneHost }
 // LacksUnseated implements [Facts].
 func (s *Summary) LacksUnseated() bool { return s.unseated }
 
-// KeepsHistory implements [Facts].
-func (s *Summary) KeepsHistory() bool { return !s.lacksHistory }
+// KeepsChangelog implements [Facts].
+func (s *Summary) KeepsChangelog() bool { return !s.lacksChangelog }

@@ -21,16 +21,16 @@ const (
 
 func (m *Manager) Begin(ctx context.Context, h txn.Handle) (_ txn.Local, err error) {
 	t := &transaction{Handle: h, manager: m, options: h.Options()}
-	switch level := t.options.Level; {
-	case level == txn.Queued:
+	switch freshness := t.options.Freshness; {
+	case freshness == txn.Queued:
 		t.reading, err = m.readQueued(ctx)
-	case level == txn.Stale && m.kept.Any():
+	case freshness == txn.Stale && m.kept.Any():
 		return m.kept.begin(ctx)
-	case level == txn.Stale:
+	case freshness == txn.Stale:
 		t.reading, err = m.reader.Stale(ctx, OwnWritesWait)
-	case level != txn.Fresh && !m.behind():
+	case freshness != txn.Fresh && !m.behind():
 		err = t.beginOptimistic(ctx)
-	case level == txn.Fresh || !t.beginOnOldReplica(ctx):
+	case freshness == txn.Fresh || !t.beginOnOldReplica(ctx):
 		return t.beginFresh(ctx)
 	}
 	return t.open(ctx, err)
@@ -98,7 +98,7 @@ func (t *transaction) beginFresh(ctx context.Context) (txn.Local, error) {
 // readAt waits for a state that covers a read index, which was asked for at began.
 func (t *transaction) readAt(ctx context.Context, began time.Time, index uint64) (err error) {
 	if t.reading, err = t.manager.reader.freshAt(ctx, began, index); err == nil {
-		t.reading.Env.Stale = t.options.Level != txn.Fresh // a level has one label on the local replica
+		t.reading.Env.Stale = t.options.Freshness != txn.Fresh // a freshness has one label on the local replica
 	}
 	return err
 }
@@ -115,8 +115,8 @@ func (m *Manager) noteFeedWait() {
 
 func (t *transaction) beginOptimistic(ctx context.Context) (err error) {
 	m, o := t.manager, t.options
-	if o.Level == txn.Chained && m.gate.Closed() && !m.linesUpLater(o.First) {
-		if t.place, err = m.awaitPlace(ctx, contention.Claim{Topic: topicOf(o.First)}); err != nil {
+	if o.Freshness == txn.Chained && m.gate.Closed() && !m.linesUpLater(o.First) {
+		if t.place, err = m.awaitPlace(ctx, contention.Bid{Topic: topicOf(o.First)}); err != nil {
 			return err
 		}
 		if t.place != nil {

@@ -91,7 +91,7 @@ func (p *place) collect(ctx context.Context, writes bool) (txn.Receipt, error) {
 	return c.delivery.Conclude(ctx, p.index, undelivered, writes)
 }
 
-// topicOf names a first query. See [contention.Claim].
+// topicOf names a first query. See [contention.Bid].
 func topicOf(first programs.Statement) uint64 {
 	if first.SQL == "" {
 		return 0
@@ -107,18 +107,18 @@ var errLongLine = &failure.Error{
 }
 
 // awaitPlace returns a place at the end of a chain, or nil if the transaction should run alone after all.
-func (m *Manager) awaitPlace(ctx context.Context, claim contention.Claim) (*place, error) {
+func (m *Manager) awaitPlace(ctx context.Context, bid contention.Bid) (*place, error) {
 	ctx, done, err := m.strand.Bind(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer done()
 	// A chain that is already being built may be older than what this device has since shown or acknowledged.
-	claim.Needs = max(m.replica.SafeIndex(), m.strand.Own.Acknowledged())
+	bid.Needs = max(m.replica.SafeIndex(), m.strand.Own.Acknowledged())
 	// Where forty devices want one value, each has a turn about every five seconds.
 	ctx, cancel := context.WithTimeoutCause(ctx, timing.Pursuit, errLongLine)
 	defer cancel()
-	return m.gate.Wait(ctx, claim, m.chaining.Kick)
+	return m.gate.Wait(ctx, bid, m.chaining.Kick)
 }
 
 // sendChains sends one chain at a time for as long as transactions wait. It repeats nothing.

@@ -30,7 +30,7 @@ func (t *transaction) Run(ctx context.Context, s programs.Statement) (*programs.
 	if err := t.prepareFor(ctx, s); err != nil {
 		return nil, err
 	}
-	if t.options.Level == txn.Fresh && len(t.texts) == t.local.Statements() && len(t.texts) < maxTexts {
+	if t.options.Freshness == txn.Fresh && len(t.texts) == t.local.Statements() && len(t.texts) < maxTexts {
 		t.texts = append(t.texts, s.SQL)
 	}
 	if t.old != nil && sqltext.ShapeOf(s.SQL).Explain {
@@ -54,7 +54,7 @@ func (t *transaction) Run(ctx context.Context, s programs.Statement) (*programs.
 		m.openings.keepAlone(t.opening)
 		return nil, t.local.End(failure.AtStatement(errFollowed, before.Statements()+1))
 	}
-	if err := t.lineUp(ctx, before, contention.Claim{Alone: true, Numbered: t.claim.Numbered}); err != nil {
+	if err := t.lineUp(ctx, before, contention.Bid{Alone: true, Numbered: t.bid.Numbered}); err != nil {
 		return nil, err
 	}
 	return t.Run(ctx, s)
@@ -73,7 +73,7 @@ func (t *transaction) runPlainly(ctx context.Context, s programs.Statement) (*pr
 	if !t.misplaced(t.local, t.reading) || t.Err() != nil {
 		return result, err
 	}
-	if err := t.lineUp(ctx, before, contention.Claim{Alone: true}); err != nil {
+	if err := t.lineUp(ctx, before, contention.Bid{Alone: true}); err != nil {
 		return nil, err
 	}
 	if t.reading.Base.Provisional {
@@ -84,17 +84,17 @@ func (t *transaction) runPlainly(ctx context.Context, s programs.Statement) (*pr
 
 // misplaced reports whether a transaction has been given the position of a snapshot beneath pending writes that it can see.
 func (t *transaction) misplaced(tx *engine.Tx, r *Reading) bool {
-	return t.options.Level == txn.Chained && r.Base.Provisional && tx.UsedPosition()
+	return t.options.Freshness == txn.Chained && r.Base.Provisional && tx.UsedPosition()
 }
 
 // prepareFor has the transaction wait, if its next statement would otherwise be likely to conflict. An error has ended it.
 func (t *transaction) prepareFor(ctx context.Context, next programs.Statement) error {
-	m, level := t.manager, t.options.Level
-	if !t.ran && !t.options.ReadOnly && (level == txn.Fresh || level == txn.Chained) {
+	m, freshness := t.manager, t.options.Freshness
+	if !t.ran && !t.options.ReadOnly && (freshness == txn.Fresh || freshness == txn.Chained) {
 		if t.opening = next.SQL; t.place == nil && m.gate.Closed() {
-			t.linesUpAt, t.claim = m.openings.find(next.SQL)
+			t.linesUpAt, t.bid = m.openings.find(next.SQL)
 		}
-		if t.linesUpAt == 0 && level == txn.Fresh {
+		if t.linesUpAt == 0 && freshness == txn.Fresh {
 			return t.foreseeFresh(ctx, next)
 		}
 	}
@@ -102,17 +102,17 @@ func (t *transaction) prepareFor(ctx context.Context, next programs.Statement) e
 		return nil
 	}
 	t.linesUpAt = 0
-	t.claim.Topic, t.claim.Alone = topicOf(next), t.claim.Alone && level == txn.Fresh
-	return t.lineUp(ctx, t.local.Record, t.claim)
+	t.bid.Topic, t.bid.Alone = topicOf(next), t.bid.Alone && freshness == txn.Fresh
+	return t.lineUp(ctx, t.local.Record, t.bid)
 }
 
 // lineUp waits for a place, and moves the transaction there as it was when record was its own.
 // If what it has seen no longer holds, it goes on where it was. An error has ended it.
-func (t *transaction) lineUp(ctx context.Context, record programs.Record, claim contention.Claim) error {
+func (t *transaction) lineUp(ctx context.Context, record programs.Record, bid contention.Bid) error {
 	m := t.manager
 	t.leaveSnapshot()
-	claim.Subject = t.subject
-	p, err := m.awaitPlace(ctx, claim)
+	bid.Subject = t.subject
+	p, err := m.awaitPlace(ctx, bid)
 	switch {
 	case p != nil:
 		if err = t.moveTo(ctx, record, p); err == nil {
@@ -133,7 +133,7 @@ func (t *transaction) lineUp(ctx context.Context, record programs.Record, claim 
 }
 
 func (t *transaction) moveTo(ctx context.Context, record programs.Record, p *place) error {
-	if t.options.Level == txn.Chained {
+	if t.options.Freshness == txn.Chained {
 		err := t.resumeOn(ctx, record, p.reading)
 		if err == nil {
 			t.place = p
@@ -165,11 +165,11 @@ func (t *transaction) resumeAlone(ctx context.Context, record programs.Record) e
 
 // resumeInPlace goes on with the transaction's own snapshot.
 func (t *transaction) resumeInPlace(ctx context.Context, record programs.Record) error {
-	return txn.ExplainLoss(t.resumeOn(ctx, record, t.reading), record.Wrote() || t.options.Level == txn.Chained)
+	return txn.ExplainLoss(t.resumeOn(ctx, record, t.reading), record.Wrote() || t.options.Freshness == txn.Chained)
 }
 
 func (t *transaction) present(ctx context.Context) (*Reading, error) {
-	if t.options.Level == txn.Fresh {
+	if t.options.Freshness == txn.Fresh {
 		return t.manager.reader.freshAt(ctx, time.Now(), t.KnownIndex())
 	}
 	return t.manager.reader.Stale(ctx, 0)

@@ -159,7 +159,7 @@ func TestNewcomersDoNotStarveThoseInLine(t *testing.T) {
 }
 
 func TestATransactionLinesUpOnlyAtTheStatementThatConflicts(t *testing.T) {
-	for name, o := range map[string]txn.Options{"fresh": {}, "optimistic": {Level: txn.Chained, First: statements(opening)[0]}} {
+	for name, o := range map[string]txn.Options{"fresh": {}, "optimistic": {Freshness: txn.Chained, First: statements(opening)[0]}} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(w *world) {
 				w.contend(o, opening) // at the second statement

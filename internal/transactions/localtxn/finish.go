@@ -22,7 +22,7 @@ func (t *transaction) Finish(ctx context.Context, commit bool) (txn.Receipt, err
 		return txn.Receipt{}, err
 	}
 	write := commit && (t.local.Wrote() || t.EndsOpen())
-	if !write && t.options.Level < txn.Optimistic && !t.ahead {
+	if !write && t.options.Freshness < txn.Optimistic && !t.ahead {
 		return txn.Receipt{Position: t.reading.Env.Position}, nil
 	}
 	if index, err := t.checkAfterWaking(ctx); err != nil {
@@ -45,7 +45,7 @@ func (t *transaction) Finish(ctx context.Context, commit bool) (txn.Receipt, err
 	conflict := errors.Is(err, failure.Conflict)
 	// A guard that flips is not contention. Its retry usually stands, and a chain would only make it wait.
 	misread := conflict && !t.local.IsGuard(failure.From(err).Statement)
-	if t.options.Level == txn.Chained || t.options.Level == txn.Fresh {
+	if t.options.Freshness == txn.Chained || t.options.Freshness == txn.Fresh {
 		if m.gate.Note(misread); misread && receipt.LineUp {
 			m.gate.Close()
 		}
@@ -132,7 +132,7 @@ func (t *transaction) checkAfterWaking(ctx context.Context) (readIndex uint64, _
 
 // awaitVerdictsState lets the next attempt start on a state that has what this one conflicted with.
 func (t *transaction) awaitVerdictsState(ctx context.Context, began time.Time, index uint64) {
-	switch t.options.Level {
+	switch t.options.Freshness {
 	case txn.Fresh: // it waits when it begins
 	case txn.Stale:
 		if r, err := t.manager.reader.freshAt(ctx, began, index); err == nil {

@@ -32,7 +32,7 @@ const (
 func (t *transaction) foresee(ctx context.Context) bool {
 	m := t.manager
 	// An application whose transactions overlap must be ready for conflicts. Any other relies on seeing its last commit.
-	eager := t.options.Level == txn.Chained && m.pending.overlapping() && !m.misread.Load()
+	eager := t.options.Freshness == txn.Chained && m.pending.overlapping() && !m.misread.Load()
 	if !m.conflicted.Load() && (!eager || m.replica.State().Index >= m.strand.Own.Acknowledged()) {
 		return false
 	}

@@ -80,7 +80,7 @@ func TestAnAnswerThatHasChangedComesWithTheReplica(t *testing.T) {
 		time.AfterFunc(time.Second, func() { w.starved.Store(false) })
 		w.sees(tx, "SELECT sum(balance) FROM account", "[[210]]")
 		w.wantStamp(tx, txn.Stamp{Position: old + 1})
-		if at := w.begin(txn.Options{Level: txn.Stale}).Stamp().Position; at <= old {
+		if at := w.begin(txn.Options{Freshness: txn.Stale}).Stamp().Position; at <= old {
 			w.Errorf("a stale read went back to %d", at)
 		}
 		w.sees(tx, balance, "[[100]]")
@@ -185,17 +185,17 @@ func TestALostSessionShowsNothingThatTheOldReplicaLacks(t *testing.T) {
 }
 
 func TestEveryWayToBeginPaysFromAReplicaThatIsFarBehind(t *testing.T) {
-	for _, level := range []txn.Level{txn.Optimistic, txn.Chained} {
+	for _, level := range []txn.Freshness{txn.Optimistic, txn.Chained} {
 		simulate(t, func(w *world) {
 			old := w.leaveBehind(credit)
 			w.begin(declared).Close() // which shows the phone that it is behind
-			tx := w.begin(txn.Options{Level: level})
+			tx := w.begin(txn.Options{Freshness: level})
 			w.sees(tx, balance, "[[100]]")
 			w.wantStamp(tx, txn.Stamp{Position: old, Stale: true, Behind: true})
 			must(w.run(tx, debit))
 			must(tx.Finish(w.Context(), true))
 			w.want(balance, "[[90]]")
-			w.wantCode(errOf(w.run(w.begin(txn.Options{Level: level}), balance)), failure.CatchingUp)
+			w.wantCode(errOf(w.run(w.begin(txn.Options{Freshness: level}), balance)), failure.CatchingUp)
 		})
 	}
 }

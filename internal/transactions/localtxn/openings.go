@@ -55,13 +55,13 @@ func (o *openings) update(sql string, statement int, change func(*opening)) {
 }
 
 // find returns the statement before which a transaction that begins with sql should line up, or 0 if its like don't conflict.
-func (o *openings) find(sql string) (from int, claim contention.Claim) {
+func (o *openings) find(sql string) (from int, bid contention.Bid) {
 	form := sqltext.FormOf(sql)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	known := o.byForm[form]
 	if time.Since(known.conflicted) >= openingLasts {
-		return 0, claim
+		return 0, bid
 	}
-	return known.from, contention.Claim{Alone: time.Now().Before(known.aloneUntil), Numbered: known.numbered}
+	return known.from, contention.Bid{Alone: time.Now().Before(known.aloneUntil), Numbered: known.numbered}
 }

@@ -22,7 +22,7 @@ import (
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-// Reader shows the local replica at the levels [txn.Fresh] and [txn.Stale]. It is safe for concurrent use.
+// Reader shows the local replica as [txn.Fresh] and [txn.Stale]. It is safe for concurrent use.
 type Reader struct {
 	*local.Strand
 	feed      *follow.Feed
@@ -181,25 +181,25 @@ func (r *Reader) MayHaveGoneBack() bool {
 	return !fate.Intact && !mended
 }
 
-func (r *Reader) reading(ctx context.Context, reader ids.Device, level txn.Level) (*Reading, error) {
-	snapshot, err := r.Show(ctx, level)
+func (r *Reader) reading(ctx context.Context, reader ids.Device, freshness txn.Freshness) (*Reading, error) {
+	snapshot, err := r.Show(ctx, freshness)
 	if err != nil {
 		return nil, err
 	}
-	shown := &Reading{Snapshot: snapshot, Base: snapshot.Base(), LacksOwnWrites: level == txn.Stale && r.Own.MayLack(snapshot.Index)}
+	shown := &Reading{Snapshot: snapshot, Base: snapshot.Base(), LacksOwnWrites: freshness == txn.Stale && r.Own.MayLack(snapshot.Index)}
 	if shown.Env, err = r.env(snapshot, reader); err != nil {
 		snapshot.Release()
 		return nil, err
 	}
-	shown.Env.Stale = level == txn.Stale
+	shown.Env.Stale = freshness == txn.Stale
 	return shown, nil
 }
 
 // Show returns the replica's present state once it is safe on disk. Only a fresh read insists on that very state.
-func (r *Reader) Show(ctx context.Context, level txn.Level) (replica.Snapshot, error) {
+func (r *Reader) Show(ctx context.Context, freshness txn.Freshness) (replica.Snapshot, error) {
 	index, wait, syncing := r.Replica.State().Index, timing.Search, ctx
 	if r.Replica.SafeIndex() < index { // most reads need no timer
-		if level != txn.Fresh {
+		if freshness != txn.Fresh {
 			wait = max(OwnWritesWait-r.Device.Disk.Stalled(), 0)
 		}
 		var cancel func()
@@ -207,7 +207,7 @@ func (r *Reader) Show(ctx context.Context, level txn.Level) (replica.Snapshot, e
 		defer cancel()
 	}
 	snapshot, err := r.Replica.Show(syncing, index)
-	if err == nil && level == txn.Fresh && snapshot.Index < index {
+	if err == nil && freshness == txn.Fresh && snapshot.Index < index {
 		snapshot.Release()
 		snapshot, err = replica.Snapshot{}, errDiskLags
 	}
@@ -246,10 +246,10 @@ func (r *Reader) readIndex(ctx context.Context) (uint64, error) {
 	}
 	r.feed.Need(0)
 	before, own := r.Replica.State(), r.Own.Acknowledged()
-	claim, err := r.AskReadIndex(ctx)
-	index := claim.GetIndex()
+	standing, err := r.AskReadIndex(ctx)
+	index := standing.GetIndex()
 	if err == nil {
-		r.checkReadIndex(before, claim)
+		r.checkReadIndex(before, standing)
 		r.Own.Recall(index)
 		if index < own { // the voters have lost a commit of this device's
 			r.outbox.Confirm()
@@ -325,10 +325,10 @@ func (r *Reader) WaitApplied(ctx context.Context, index uint64) error {
 }
 
 // checkReadIndex compares the replica with a confirmed read index, which was asked for when it was in the given state.
-func (r *Reader) checkReadIndex(before *replica.State, claim *wire.Standing) {
-	r.Replica.ExpectAtLeast(before, claim.GetIndex())
-	if state := r.Replica.State(); claim.Checksum != nil && state.History() == r.History() && state.History() == before.History() {
-		r.Replica.Expect(claim.GetIndex(), pages.Checksum(claim.GetChecksum()))
+func (r *Reader) checkReadIndex(before *replica.State, standing *wire.Standing) {
+	r.Replica.ExpectAtLeast(before, standing.GetIndex())
+	if state := r.Replica.State(); standing.Checksum != nil && state.History() == r.History() && state.History() == before.History() {
+		r.Replica.Expect(standing.GetIndex(), pages.Checksum(standing.GetChecksum()))
 	}
 }
 

@@ -15,8 +15,8 @@ import (
 
 var (
 	declared   = txn.Options{Declared: true}
-	onAVoter   = txn.Options{Level: txn.Remote, Declared: true}
-	optimistic = txn.Options{Level: txn.Chained}
+	onAVoter   = txn.Options{Freshness: txn.Remote, Declared: true}
+	optimistic = txn.Options{Freshness: txn.Chained}
 )
 
 // farBehind wakes a phone that has missed hundreds of commits, which left its balance at 70, and never lets it catch up.
@@ -73,7 +73,7 @@ func TestARemotePaymentNeverWaitsForACatchUp(t *testing.T) {
 			farBehind(t, func(w *world) {
 				w.within(findTrip+trip+commitTrip+trip/2, func() { way(w) })
 				w.want("SELECT balance FROM account", "[[60] [110]]")
-				local := w.begin(txn.Options{Level: txn.Stale})
+				local := w.begin(txn.Options{Freshness: txn.Stale})
 				w.sees(local, balance, "[[100]]")
 				if stamp := local.Stamp(); !stamp.LacksOwnWrites {
 					w.Errorf("the local replica's read was stamped %+v", stamp)

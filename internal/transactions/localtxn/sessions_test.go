@@ -33,7 +33,7 @@ func TestATransactionThatAskedAVoterTwiceKeepsOneSnapshot(t *testing.T) {
 			return w.fate(from, to, lane, message)
 		})
 		time.AfterFunc(time.Second/2, func() { w.exec(debit, credit) })
-		tx := w.begin(txn.Options{Level: txn.Remote, ReadOnly: true})
+		tx := w.begin(txn.Options{Freshness: txn.Remote, ReadOnly: true})
 		w.sees(tx, balance, "[[100]]")
 		w.sees(tx, "SELECT balance FROM account WHERE id = 2", "[[100]]")
 		if opens.Load() != 2 {

@@ -99,7 +99,7 @@ func (s *shelf) write(next live.Stored) (err error) {
 		if sum != was {
 			name, content = resultsFile, append(content, next.Results...)
 		}
-		if s.last = m; !s.Device.Records.Claim(len(content)) { // the room is the outbox's
+		if s.last = m; !s.Device.Records.Allot(len(content)) { // the room is the outbox's
 			return kv.ErrFull
 		}
 		err = s.Device.Disk.Keep(s.ID, name, content)

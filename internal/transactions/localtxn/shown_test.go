@@ -12,7 +12,7 @@ func TestAReplicaThatCannotCatchUpNamesNoStateThatItLacks(t *testing.T) {
 		_, err := w.update(optimistic, func(tx *txn.Tx) error { return errOf(w.run(tx, "SELECT balance FROM account WHERE id = 2")) })
 		w.wantCode(err, failure.CatchingUp)
 
-		tx := w.begin(txn.Options{Level: txn.Stale})
+		tx := w.begin(txn.Options{Freshness: txn.Stale})
 		must(w.run(tx, "UPDATE account SET balance = balance - 90 WHERE id = 1"))
 		if receipt, err := tx.Finish(w.Context(), true); err == nil || receipt.FailedAt != 0 {
 			w.Errorf("it ended in %+v, %v", receipt, err)

@@ -16,7 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/transactions/txn"
 )
 
-var readOnAVoter = txn.Options{Level: txn.Remote, ReadOnly: true}
+var readOnAVoter = txn.Options{Freshness: txn.Remote, ReadOnly: true}
 
 const photoBytes = 700_000
 

@@ -59,7 +59,7 @@ func TestALastingWriteBesideTemporaryOnesIsCommitted(t *testing.T) {
 		"PRAGMA user_version = 1":                     "PRAGMA user_version",
 	} {
 		for _, o := range []txn.Options{declared, onAVoter} {
-			t.Run(fmt.Sprint(o.Level, script), func(t *testing.T) {
+			t.Run(fmt.Sprint(o.Freshness, script), func(t *testing.T) {
 				simulate(t, func(w *world) {
 					w.exec("CREATE VIRTUAL TABLE search USING fts5(body)", "CREATE VIEW funnel AS SELECT n FROM noise",
 						"CREATE TRIGGER pour INSTEAD OF INSERT ON funnel BEGIN INSERT INTO noise VALUES (new.n); END")

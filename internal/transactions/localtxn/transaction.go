@@ -30,8 +30,8 @@ type transaction struct {
 	// wait for a place or else 0, and what it asks of that.
 	opening   string
 	linesUpAt int
-	claim     contention.Claim
-	// subject is that of its claims, which is a guess until it has run.
+	bid       contention.Bid
+	// subject is that of its bids, which is a guess until it has run.
 	subject uint64
 	// texts has the first maxTexts statements of one that is Fresh.
 	texts []string

@@ -24,7 +24,7 @@ func TestNoDefaultTransactionIsAheadOfTheNextStaleRead(t *testing.T) {
 					return cmp.Or(err, errOf(w.run(tx, debit)))
 				}
 				w.wantCode(errOf(w.update(o, pay)), failure.CatchingUp)
-				if at := w.begin(txn.Options{Level: txn.Stale}).Stamp().Position; at < shown {
+				if at := w.begin(txn.Options{Freshness: txn.Stale}).Stamp().Position; at < shown {
 					w.Errorf("a stale read is at %d, after a transaction at %d", at, shown)
 				}
 				w.starved.Store(false)
@@ -48,7 +48,7 @@ func TestAnOptimisticPaymentFromFarBehindCommitsIfWhatItReadHolds(t *testing.T) 
 
 const claim = "UPDATE account SET balance = 0 WHERE id = 1 AND balance > 0"
 
-var everyLevel = map[string]txn.Options{"fresh": declared, "stale": {Level: txn.Stale}, "optimistic": optimistic, "remote": onAVoter}
+var everyLevel = map[string]txn.Options{"fresh": declared, "stale": {Freshness: txn.Stale}, "optimistic": optimistic, "remote": onAVoter}
 
 func TestAnEffectThatIsTakenAfterTheCommitIsTheCommits(t *testing.T) {
 	for name, o := range everyLevel {
@@ -79,7 +79,7 @@ func TestAnEffectThatNobodyValidatedIsAnError(t *testing.T) {
 				w.wantCode(errOf(tx.RowsAffected(w.Context(), claimed)), failure.Invalid)
 				// A rollback leaves what was true of a snapshot that needs no validation.
 				must(undone.Finish(w.Context(), false))
-				if count, err := undone.RowsAffected(w.Context(), tried); o.Level == txn.Chained {
+				if count, err := undone.RowsAffected(w.Context(), tried); o.Freshness == txn.Chained {
 					w.wantCode(err, failure.Invalid)
 				} else if count != 1 {
 					w.Errorf("after a rollback it was told of %d rows, %v", count, err)
@@ -121,7 +121,7 @@ func TestNoDecisionStandsOnACountThatNeverCame(t *testing.T) {
 
 func TestARemoteTransactionThatReadItsPositionCannotMove(t *testing.T) {
 	simulate(t, func(w *world) {
-		tx := w.begin(txn.Options{Level: txn.Remote, ReadOnly: true})
+		tx := w.begin(txn.Options{Freshness: txn.Remote, ReadOnly: true})
 		must(w.run(tx, "SELECT strand_position()"))
 		w.exec(debit)
 		time.Sleep(time.Minute)
@@ -130,7 +130,7 @@ func TestARemoteTransactionThatReadItsPositionCannotMove(t *testing.T) {
 }
 
 func TestAnEffectFromBeforeALocalMoveIsThatOfTheNewSnapshot(t *testing.T) {
-	for name, o := range map[string]txn.Options{"fresh": {}, "optimistic": {Level: txn.Chained, First: statements(claim)[0]}} {
+	for name, o := range map[string]txn.Options{"fresh": {}, "optimistic": {Freshness: txn.Chained, First: statements(claim)[0]}} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(w *world) {
 				w.contend(o, claim) // so that it lines up at its second statement

@@ -68,7 +68,7 @@ func TestAWokenPhoneAppliesNothingThatNoMajorityVouchesFor(t *testing.T) {
 		if _, err := w.phone.Transactions().Begin(w.Context(), declared); err == nil {
 			w.Error("a fresh transaction began")
 		}
-		w.sees(w.begin(txn.Options{Level: txn.Stale}), balance, "[[100]]")
+		w.sees(w.begin(txn.Options{Freshness: txn.Stale}), balance, "[[100]]")
 	})
 }
 

@@ -9,7 +9,7 @@ import (
 func (m *Manager) Begin(ctx context.Context, o Options) (_ *Tx, err error) {
 	t := &Tx{manager: m, options: o, began: time.Now(), effects: map[int]*effect{}}
 	// A voter's snapshot is ahead of a replica, and the next stale read would go back. So with a copy, only a caller may choose one.
-	onVoter := o.Level == Remote || (m.strand.KeepsNoCopy() && o.Level != Stale && o.Level != Queued)
+	onVoter := o.Freshness == Remote || (m.strand.KeepsNoCopy() && o.Freshness != Stale && o.Freshness != Queued)
 	switch {
 	case m.Retired():
 		err = errCopyDropped
@@ -25,7 +25,7 @@ func (m *Manager) Begin(ctx context.Context, o Options) (_ *Tx, err error) {
 }
 
 func (t *Tx) beginRemote(ctx context.Context) error {
-	if o := t.options; o.Level == Remote && o.ReadOnly && t.manager.strand.KnowsTime() { // otherwise a read index brings it
+	if o := t.options; o.Freshness == Remote && o.ReadOnly && t.manager.strand.KnowsTime() { // otherwise a read index brings it
 		t.goRemote(o.fresh)
 		return nil
 	}
@@ -40,7 +40,7 @@ func (t *Tx) beginRemote(ctx context.Context) error {
 func (t *Tx) askIndex(ctx context.Context, asking func()) (_ uint64, err error) {
 	m, o := t.manager, &t.options
 	if o.fresh == 0 {
-		if meansToWrite := !o.ReadOnly && (o.Declared || o.Level >= Optimistic); meansToWrite {
+		if meansToWrite := !o.ReadOnly && (o.Declared || o.Freshness >= Optimistic); meansToWrite {
 			m.strand.Warm()
 		}
 		asking()

@@ -75,9 +75,9 @@ func (b *behind) close() {
 	}
 }
 
-// stamp keeps the label that a level has on the replica, since the transaction may move there.
-func (b *behind) stamp(level Level, onVoter uint64) Stamp {
-	stale := level != Fresh
+// stamp keeps the label that a freshness has on the replica, since the transaction may move there.
+func (b *behind) stamp(freshness Freshness, onVoter uint64) Stamp {
+	stale := freshness != Fresh
 	if b.old == nil {
 		return Stamp{Position: onVoter, Stale: stale}
 	}

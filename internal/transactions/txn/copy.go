@@ -10,7 +10,7 @@ import (
 
 // Copy runs transactions on a device's replica. It is safe for concurrent use.
 type Copy interface {
-	// Begin starts a transaction on a state that its level allows, and BeginAt on one that covers a read index.
+	// Begin starts a transaction on a state that its freshness allows, and BeginAt on one that covers a read index.
 	// Begin returns nothing if it has called [Handle.GoBehind].
 	Begin(ctx context.Context, h Handle) (Local, error)
 	BeginAt(ctx context.Context, h Handle, index uint64) (Local, error)

@@ -117,7 +117,7 @@ func (t *Tx) withholdEffects() {
 	if len(t.effects) == 0 {
 		return
 	}
-	spared := !t.committing && t.Err() == nil && t.options.Level < Optimistic && !t.Ahead()
+	spared := !t.committing && t.Err() == nil && t.options.Freshness < Optimistic && !t.Ahead()
 	for statement, e := range t.effects {
 		current := t.remote == nil || statement > t.remote.moved && statement <= t.remote.Statements()
 		if e.unknown == nil && (!spared || !current) {

@@ -29,7 +29,7 @@ func (t *Tx) leavesNothing() bool {
 	if r := t.remote; r != nil && (r.Waiting() || r.moved > 0 && len(t.effects) > 0) { // only the commit can tell those results
 		return false
 	}
-	return t.record().WroteOnlyTemporary() && t.Err() == nil && t.ending == nil && t.options.Level < Optimistic && !t.Ahead()
+	return t.record().WroteOnlyTemporary() && t.Err() == nil && t.ending == nil && t.options.Freshness < Optimistic && !t.Ahead()
 }
 
 // FinishWith runs a transaction's last statements and commits it. If one of them fails, nothing is committed.

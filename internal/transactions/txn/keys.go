@@ -13,7 +13,7 @@ import (
 )
 
 // Finish closes the transaction. If commit is set, its writes are committed. Either way, what it saw is validated
-// unless its level makes that needless. After a conflict, the next attempt can begin at once.
+// unless its freshness makes that needless. After a conflict, the next attempt can begin at once.
 // The receipt's index, unless it is 0, covers every commit acknowledged before the transaction began.
 //
 // One that has a key fails if it writes nothing and the key has an outcome. It may be a repeat that has declined because

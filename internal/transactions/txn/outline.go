@@ -92,8 +92,8 @@ func (c *RemoteClient) renewOutlineSoon() {
 	})
 }
 
-// AskOfHistory puts a query of the changelog to a voter. Once the leader knows of leaps, one that doesn't could wrongly say that a part is gone.
-func (c *RemoteClient) AskOfHistory(ctx context.Context, call *wire.Call) (*wire.Reply, error) {
+// AskOfChangelog puts a query of the changelog to a voter. Once the leader knows of leaps, one that doesn't could wrongly say that a part is gone.
+func (c *RemoteClient) AskOfChangelog(ctx context.Context, call *wire.Call) (*wire.Reply, error) {
 	targets := func() []ids.Device {
 		all := c.targets()
 		if c.LacksLeaps(all[0]) {

@@ -46,7 +46,7 @@ func (t *Tx) goRemote(readIndex uint64) {
 	var env programs.Env
 	t.manager.strand.Freshen(&env)
 	t.manager.onVoters.Add(1)
-	t.remote = &remote{Proxy: programs.NewProxy(env), manager: t.manager, readOnly: t.options.ReadOnly, chosen: t.options.Level == Remote, needs: readIndex, counted: true}
+	t.remote = &remote{Proxy: programs.NewProxy(env), manager: t.manager, readOnly: t.options.ReadOnly, chosen: t.options.Freshness == Remote, needs: readIndex, counted: true}
 }
 
 func (r *remote) run(ctx context.Context, statements []programs.Statement, mayDefer bool) (results []*programs.Result, err error) {

@@ -47,7 +47,7 @@ func (t *Tx) record() *programs.Record {
 // Stamp names the state that the transaction shows. On a voter its position is known once a statement has been answered.
 func (t *Tx) Stamp() Stamp {
 	if t.remote != nil && t.remote.behind != nil {
-		return t.remote.behind.stamp(t.options.Level, t.remote.position)
+		return t.remote.behind.stamp(t.options.Freshness, t.remote.position)
 	}
 	if t.remote != nil {
 		return Stamp{Position: t.remote.position, Remote: true}
@@ -173,7 +173,7 @@ func (t *Tx) Describe(ctx context.Context, sql string) (programs.Description, er
 
 // explainLack has an error of SQL say what a result's stamp would, since "no such table" is an answer too.
 func (t *Tx) explainLack(err error) error {
-	if level := t.options.Level; level != Stale && level != Queued || !errors.Is(err, failure.SQL) || !t.Stamp().LacksOwnWrites {
+	if freshness := t.options.Freshness; freshness != Stale && freshness != Queued || !errors.Is(err, failure.SQL) || !t.Stamp().LacksOwnWrites {
 		return err
 	}
 	e := *failure.From(err)

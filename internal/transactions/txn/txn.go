@@ -3,7 +3,7 @@
 //
 // A transaction runs on the local replica or, if its caller asks or there is none, on a voter. Either way the device keeps the
 // record of what the application saw, and the leader validates that record. So nothing here can break
-// serializability. What this package must uphold is that a transaction is shown only what its [Level] allows.
+// serializability. What this package must uphold is that a transaction is shown only what its [Freshness] allows.
 //
 // It needs no SQLite. Package localtxn is the [Copy] of a device that has a replica.
 package txn
@@ -20,13 +20,13 @@ import (
 	"github.com/strandline/strandline/internal/state/member"
 )
 
-// Level says what a transaction may be shown.
-type Level int
+// Freshness says what a transaction may be shown.
+type Freshness int
 
-// The levels. Those from Optimistic on are validated even if they write nothing.
+// Its values. Those from Optimistic on are validated even if they write nothing.
 const (
 	// Fresh shows only committed data, and every commit acknowledged before the transaction began.
-	Fresh Level = iota
+	Fresh Freshness = iota
 	// Remote is Fresh on a voter.
 	Remote
 	// Stale shows the local replica, after a moment's wait for this device's own commits.
@@ -42,8 +42,8 @@ const (
 
 // Options describe a transaction.
 type Options struct {
-	Level    Level
-	ReadOnly bool
+	Freshness Freshness
+	ReadOnly  bool
 	// ShownAtEnd says that a read-only transaction is retried, and that its caller uses nothing of it until it has ended.
 	ShownAtEnd bool
 	// Declared says that a Fresh transaction means to write, so that the leader is readied for that as it begins.

@@ -12,8 +12,8 @@ import (
 	"github.com/strandline/strandline/internal/trust/invite"
 )
 
-// claim is a chain of councils that leads to another history.
-type claim struct {
+// rumour is a chain of councils that leads to another history.
+type rumour struct {
 	bearer ids.Device
 	chain  []*wire.Council
 	// recovery is the first that the device would have to cross.
@@ -31,8 +31,8 @@ func (a *Arbiter) Shown(bearer ids.Device, chain []*wire.Council) {
 	if !ok {
 		return
 	}
-	c := &claim{bearer, chain, m.Recoveries()[0], time.Now()}
-	a.claim.Store(c)
+	c := &rumour{bearer, chain, m.Recoveries()[0], time.Now()}
+	a.rumour.Store(c)
 	a.shown.Broadcast()
 	a.Go(&a.checking, func(ctx context.Context) {
 		if a.check(ctx, m.throughFirst()) {
@@ -112,9 +112,9 @@ func (a *Arbiter) meetRival(ctx context.Context, m Move) {
 	a.added.Broadcast()
 }
 
-// Claimant returns the device that last showed a recovery, or the zero one.
-func (a *Arbiter) Claimant() (d ids.Device) {
-	if c := a.claim.Load(); c != nil {
+// Bearer returns the device that last showed a recovery, or the zero one.
+func (a *Arbiter) Bearer() (d ids.Device) {
+	if c := a.rumour.Load(); c != nil {
 		d = c.bearer
 	}
 	return d

@@ -15,9 +15,9 @@ import (
 	"github.com/strandline/strandline/internal/trust/council"
 )
 
-// claim is one record's word for the pool's newest council. Anyone who has the address can file one, so it counts for
+// rumour is one record's word for the pool's newest council. Anyone who has the address can file one, so it counts for
 // nothing until a signed council bears it out.
-type claim struct {
+type rumour struct {
 	relay string
 	line  discovery.Line
 	// steps is how many councils after the address's it is, and voters is its [wire.Tip]'s.
@@ -25,7 +25,7 @@ type claim struct {
 	voters string
 }
 
-func (s *search) noteClaim(relay string, kept bool, publisher ids.Device, record []byte) {
+func (s *search) noteRumour(relay string, kept bool, publisher ids.Device, record []byte) {
 	where := new(wire.Whereabouts)
 	if wire.Unmarshal(record, where) != nil {
 		return
@@ -36,25 +36,25 @@ func (s *search) noteClaim(relay string, kept bool, publisher ids.Device, record
 	for _, tip := range where.GetTips() {
 		if tip.GetHistory() == council.History(first) && tip.GetNumber() > first.GetNumber() {
 			line := discovery.Line{Strand: s.address.Strand, Publisher: publisher, History: tip.GetHistory(), Kept: kept}
-			s.claims[claim{relay, line, tip.GetNumber() - first.GetNumber(), string(tip.GetVoters())}] = true
+			s.rumours[rumour{relay, line, tip.GetNumber() - first.GetNumber(), string(tip.GetVoters())}] = true
 			return
 		}
 	}
 }
 
-// traceClaims reports whether some record has proved a council that the descent lacked. It asks nothing while all agree with that.
-// A relay that falls silent on a claim is taken out of heard.
-func (s *search) traceClaims(ctx context.Context, heard map[ids.Device]bool) bool {
-	var claims []claim
+// traceRumours reports whether some record has proved a council that the descent lacked. It asks nothing while all agree with that.
+// A relay that falls silent on a rumour is taken out of heard.
+func (s *search) traceRumours(ctx context.Context, heard map[ids.Device]bool) bool {
+	var rumours []rumour
 	var descent []*wire.Council
 	task.Locked(&s.mu, func() {
 		if !s.forked {
-			claims, descent = slices.Collect(maps.Keys(s.claims)), s.descent
+			rumours, descent = slices.Collect(maps.Keys(s.rumours)), s.descent
 		}
 	})
 	var tracing sync.WaitGroup
 	var proved atomic.Bool
-	for _, c := range claims {
+	for _, c := range rumours {
 		if c.steps < uint64(len(descent)) && c.voters == string(discovery.TipOf(descent[c.steps]).GetVoters()) {
 			continue
 		}
@@ -72,9 +72,9 @@ func (s *search) traceClaims(ctx context.Context, heard map[ids.Device]bool) boo
 	return proved.Load()
 }
 
-// departure returns a claimant's line up to a council by which it provably leaves the descent or goes on from it, or nil.
+// departure returns the line of a rumour up to a council by which it provably leaves the descent or goes on from it, or nil.
 // It starts on the descent and ends off it, so halving finds such a step, and a liar can't have the whole line read.
-func (s *search) departure(ctx context.Context, c claim, descent []*wire.Council) (_ []*wire.Council, err error) {
+func (s *search) departure(ctx context.Context, c rumour, descent []*wire.Council) (_ []*wire.Council, err error) {
 	read := func(step int) (filed *wire.Council) {
 		if err == nil {
 			filed, err = c.line.Read(ctx, s.device.Network, c.relay, descent[0].GetNumber()+uint64(step))
