@@ -178,7 +178,8 @@ The warning came after the new history had begun, when it was too late to act on
 | It refused a new page, and the list seemed to end at the one before | The last page has a mark. That also gives a strand with no other copy a list, so that "none" differs from "unknown" |
 | No keeper heard from the voter after the admission, or all have gone back since | **Can't be seen** |
 
-One list is not asked for: a device's own, if it repeats `recover --from` with no commit since its own recovery, and the relays answer. A power cut can come before it has filed one. Missing a newcomer there takes a rollback of the only voter together with its relay. That includes a cut just after the file was adopted, and before the new history began. It was missed at first, and `TestARecoveryFromABackupCanBeRepeatedAfterAPowerCutAtAnyMoment` then failed in 3 runs of 45, against none of 59 since. A second model read that a disk which is rolled back to the backup's very point can probably reach this exemption too, so a newcomer is missed there if the relays have also lost the list.
+One list was at first not asked for: a device's own, if it repeated `recover --from` with no commit since its own recovery, or with no replica. A power cut can come before it has filed one. But a disk that is rolled back to that moment looks the same, so a newcomer was missed unasked if the relay had also lost the list (`TestARecoveryFromABackupStopsIfItsDiskHasGoneBackAndItsRelayIsWiped`, which failed both ways).
+Asking for `--lost` after every such power cut would have taught admins to give it. So the exemption is gone, and the recovery files a list before it changes anything: an empty one, at the relays that lack its own. Only that device can read it, so it misleads no other admin. It costs a round trip, or 3 s at a relay that won't take it.
 
 A newcomer that joins through a keeper shows that the voter was connected there, so the last case needs a LAN, a fourth relay, a voter that dies within a round trip, or rolled-back relays.
 

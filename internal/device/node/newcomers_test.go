@@ -272,6 +272,48 @@ func TestAnOnlyVoterThatRecoversFromItsOldDiskFindsAnIdleNewcomer(t *testing.T) 
 	})
 }
 
+// A power cut would leave either disk, and the recovery could then be repeated.
+func TestARecoveryFromABackupStopsIfItsDiskHasGoneBackAndItsRelayIsWiped(t *testing.T) {
+	for name, isEmptied := range map[string]bool{"to the start of its history": false, "to an empty replica": true} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "backup")
+			runWorld(t, 1, func(w *world) {
+				voter, relay := w.foundWith(1)[0], w.relays[0]
+				admin := w.admit(voter, w.newNode(), "admin")
+				reading, err := admin.strand().ReadForBackup(w.Context(), strand.Fresh)
+				w.must(err)
+				w.must(backup.Save(w.Context(), path, func(to io.Writer) error { return admin.strand().WriteBackup(w.Context(), reading, to) }))
+				reading.Release()
+				w.kill(voter)
+				try := func(lost ...ids.Device) error {
+					file, err := backup.Open(w.Context(), path, admin.node.Pool(), level.Latest)
+					w.must(err)
+					defer file.Close()
+					_, err = admin.strand().RecoverWith(w.Context(), strand.RecoverOptions{
+						Backup: &recovery.Backup{File: file, Overrule: true}, Lost: append(lost, voter.id), Trusts: func(ids.Device) bool { return true },
+					})
+					return err
+				}
+				w.must(try())
+				old := admin.snapshot()
+				w.lastCommitBy(w.newNode(), admin)
+				relay.kill()
+				w.must(os.Remove(filepath.Join(relay.dir, "marks")))
+				relay.revive()
+				admin.fs = old
+				if admin.copyFolder(); isEmptied {
+					w.must(admin.fs.RemoveAll("/data/pages"))
+				}
+				w.restartWith(admin)
+				if err := try(); !errors.Is(err, failure.NoQuorum) || !strings.Contains(err.Error(), "--lost "+admin.id.String()) {
+					w.Fatal("the recovery gave", err)
+				}
+				w.must(try(admin.id))
+			})
+		})
+	}
+}
+
 // deviceKey restarts the device, to see its key.
 func (w *world) deviceKey(d *device) (key ed25519.PrivateKey) {
 	d.stop()

@@ -81,6 +81,17 @@ func ReadCopies(ctx context.Context, n link.Network, strand ids.Strand, relay st
 	return copies, false, nil
 }
 
+// BeginCopies files a list of nobody, which only this device can read, unless it is filing its true list already.
+// That replaces it once the device has a seat.
+func (p *Presence) BeginCopies(relays []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	first := pageSecret(p.Strand, 0, 0)
+	if _, isFiling := p.published[first]; !isFiling {
+		p.Network.Publish(first, relays, first.Gate([]rendezvous.Secret{rendezvous.SecretOf(slices.Clone(p.Self[:]))}, []byte{endOfList}))
+	}
+}
+
 // copyRecords returns this device's list.
 func (p *Presence) copyRecords() map[[32]byte][]byte {
 	r := p.view.Roster

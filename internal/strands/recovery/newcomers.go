@@ -10,9 +10,9 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/strands/discovery"
-	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -48,17 +48,14 @@ func newLists() *lists {
 
 // readLists reads those of the storage devices that are known by now, and of any that they name as having joined since.
 func (s Survivor) readLists(ctx context.Context, voters []ids.Device) {
-	l, key := s.lists, s.Key
-	if s.RecoveryKey != nil {
-		key = s.RecoveryKey
-	}
+	l := s.lists
 	for unread := s.unread(voters); len(unread) > 0; unread = s.unread(voters) {
 		var reading task.Group
 		for _, relay := range slices.DeleteFunc(s.relays(), func(relay string) bool { return l.silent[relay] }) {
 			for _, storage := range unread {
 				isDoubted := s.hasSeenThrough(storage)
 				reading.Go(func() {
-					copies, isWhole, err := discovery.ReadCopies(ctx, s.Network, s.Strand, relay, storage, key)
+					copies, isWhole, err := s.readList(ctx, relay, storage)
 					if isDoubted {
 						copies = slices.DeleteFunc(copies, func(c discovery.Copy) bool { return !s.Trusts(c.Device) })
 					}
@@ -71,6 +68,17 @@ func (s Survivor) readLists(ctx context.Context, voters []ids.Device) {
 			l.read[storage] = true
 		}
 	}
+}
+
+// readList reads by the recovery key if there is one. This device's own list may be for its own key alone.
+func (s Survivor) readList(ctx context.Context, relay string, storage ids.Device) (copies []discovery.Copy, isWhole bool, err error) {
+	if s.RecoveryKey != nil {
+		copies, isWhole, err = discovery.ReadCopies(ctx, s.Network, s.Strand, relay, storage, s.RecoveryKey)
+		if storage != s.Self || copies != nil || isWhole || err != nil {
+			return copies, isWhole, err
+		}
+	}
+	return discovery.ReadCopies(ctx, s.Network, s.Strand, relay, storage, s.Key)
 }
 
 // rereadLists precedes the last look. A relay may have returned since it was silent, or a list have grown.
@@ -93,29 +101,45 @@ func (s Survivor) hasSeenThrough(storage ids.Device) bool {
 // Each relay that keeps lists must have it whole, since the others may have missed its last change.
 // This device is one only if it was the only voter, whose disk has then gone back.
 func (s Survivor) unlisted(heard map[ids.Device]bool) (storage []ids.Device, lacking []string) {
-	keepers := slices.Concat(discovery.KeepersOfCopies(s.Strand, s.state().Roster.Relays), discovery.KeepersOfCopies(s.Strand, s.Membership().GetRelays()))
-	// A recovery that a power cut has stopped before its first commit may be repeated, and has filed no list.
-	isUnbegun := (s.state().Position == s.state().Council().GetOrigin() || s.hasJustAdopted()) && !slices.ContainsFunc(keepers, func(relay string) bool { return s.lists.silent[relay] })
-	isCurrent := len(s.voters()) > 0 || s.Backup != nil && (s.Backup.Serving || isUnbegun)
+	isCurrent := len(s.voters()) > 0 || s.Backup != nil && s.Backup.Serving
 	for _, d := range s.listers(s.voters()) {
 		// The roster has whomever a device admitted before its removal.
 		if known := s.state().Roster.Devices.Get(d); heard[d] || d == s.Self && isCurrent || known.Removed && s.lists.copies[d].Since <= known.Since {
 			continue
 		}
-		missing := slices.DeleteFunc(slices.Clone(keepers), func(relay string) bool { return s.lists.whole[filingAt(d, relay)] })
-		if len(missing) > 0 || len(keepers) == 0 || s.hasSeenThrough(d) {
+		if missing := s.lacking(d); len(missing) > 0 || len(s.keepers()) == 0 || s.hasSeenThrough(d) {
 			storage, lacking = append(storage, d), append(lacking, missing...)
 		}
 	}
 	return storage, slices.Compact(slices.Sorted(slices.Values(lacking)))
 }
 
-// hasJustAdopted reports whether the replica is the backup itself, though the voters that this device knows are of another history.
-// A recovery that had passed these checks leaves it so. A rollback can too, but the list is then missing only if its relay lost it.
-func (s Survivor) hasJustAdopted() bool {
-	own := s.state()
-	return s.Backup != nil && own.History() == s.Backup.State.History() && own.Point() == s.Backup.State.Point() &&
-		own.History() != council.History(s.Voters.Voters())
+func (s Survivor) keepers() []string {
+	return slices.Concat(discovery.KeepersOfCopies(s.Strand, s.state().Roster.Relays), discovery.KeepersOfCopies(s.Strand, s.Membership().GetRelays()))
+}
+
+// lacking returns the keepers that have not given a storage device's whole list.
+func (s Survivor) lacking(storage ids.Device) []string {
+	return slices.DeleteFunc(s.keepers(), func(relay string) bool { return s.lists.whole[filingAt(storage, relay)] })
+}
+
+// fileOwnList precedes the first change that makes this device an only voter. If a power cut then stops the recovery, its disk looks
+// like one that has been rolled back to that moment. Only a list at the relays can show that it has admitted nobody since.
+func (s Survivor) fileOwnList(ctx context.Context) {
+	relays := slices.DeleteFunc(s.lacking(s.Self), func(relay string) bool { return s.lists.silent[relay] })
+	if s.Backup == nil || len(relays) == 0 {
+		return
+	}
+	s.Presence.BeginCopies(relays)
+	ctx, cancel := context.WithTimeout(ctx, timing.Answer) // a relay that is full, or of an earlier release, never takes it
+	defer cancel()
+	isFiled := func(relay string) bool {
+		_, isWhole, _ := s.readList(ctx, relay, s.Self)
+		return isWhole
+	}
+	for relays = slices.DeleteFunc(relays, isFiled); len(relays) > 0 && task.Sleep(ctx, timing.FirstRetry); {
+		relays = slices.DeleteFunc(relays, isFiled)
+	}
 }
 
 // checkListed fails unless the admin has given up whomever only the unlisted storage devices knew. With no relay, nobody could be told of them.

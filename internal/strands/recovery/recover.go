@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/strands/arbiter"
+	"github.com/strandline/strandline/internal/strands/discovery"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -50,6 +51,7 @@ type Survivor struct {
 	// RecoveryKey is nil unless the recovery is to rest on that.
 	RecoveryKey ed25519.PrivateKey
 	Replica     *replica.Replica
+	Presence    *discovery.Presence
 	// Backup is nil unless the admin has brought one.
 	Backup *Backup
 	// Lost are the devices that the admin says are gone for good.
@@ -243,6 +245,7 @@ func (s Survivor) attempt(ctx context.Context, result *Result) (news []progress,
 	if news, err = s.lookAgain(ctx, draft, answers, shown, result); err != nil || len(news) > 0 {
 		return news, err
 	}
+	s.fileOwnList(ctx)
 	if err := s.startHistory(ctx, draft, parts, result); err != nil {
 		return nil, err
 	}

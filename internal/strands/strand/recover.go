@@ -125,7 +125,7 @@ func (h *histories) recover(ctx context.Context, o RecoverOptions) (Recovery, er
 	result, err := recovery.Survivor{
 		Arbiter: h.arbiter, Key: h.Device.Key, RecoveryKey: o.Key, Replica: h.Replica, Disk: h.Device.Witness.Disk(),
 		Level: h.Device.Level, Lost: o.Lost, Forfeit: o.Forfeit, Trusts: o.Trusts, CheckNeed: h.checkNeed, Copy: copyFrom, Abandon: h.leave, Leave: h.moveExclusively, Enter: enter,
-		Backup: o.Backup,
+		Backup: o.Backup, Presence: h.circle.presence,
 	}.Recover(ctx)
 	if err == nil {
 		h.roles.change()
