@@ -873,3 +873,8 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | Change | Verdict |
 |---|---|
 | The helper `fill` of `TestAFullLinkSpendsNoRefusalOnThoseWhoComeBack` also leaves none of the cap unused. It had only used up the pace, on a link that was idle, and [such a link now lets visitors in](after-a-crowd.md#the-misses). Its demands are the same | PENDING |
+### A deletion after a recovery
+
+| Change | Verdict |
+|---|---|
+| `TestAPhoneThatSleptThroughARecoveryIsToldOfTheDeletionAfterIt` was expected to fail, and wanted the phone told unasked. That would let a removed admin end the strand for it. With the same story, it now demands that the phone names the recovery, and is told of the deletion and has its write rejected once its user has opened the address | PENDING |

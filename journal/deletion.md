@@ -35,18 +35,33 @@ A phone of a54737ec showed `removed`, and had its write rejected once it was upg
 
 ## Left open
 
-- A device that has yet to follow a recovery can't prove the last council, so it only finds no quorum.
 - A storage device that was off during the deletion and never returns keeps its copy, as does one of an earlier release that the leader had not heard.
 - Whoever may create strands on a host can push its notes out, with 10,000 deletions. Late phones then find no quorum.
 - A recovery from an earlier backup is refused if a note answers, and otherwise works. Hosts that return with a note then leave it alone.
-- A host doesn't trace a guest's councils back to its id. So a changed program could still give most of a strand's former hosts a false one with their old council, and show their signatures to a phone that has slept since. That is by reading.
 
 ## What a second reader broke
 
 - **`guests backup` could spoil the last backup.** A host that had applied the deletion, and not yet erased the strand, replaced its file with that state. A recovery from it succeeded, and the strand at once deleted itself. Such a state now makes no backup.
 - **A voter signed for any council in its chain, even from before a recovery.** A removed admin could recover an old backup, give it to two former hosts and delete it. They would then sign that the living history had ended, for any phone that still knew them as its voters. A voter now signs only within its own history. This was shown on the signatures alone.
-- A phone that has slept through a recovery is told if the old voters can still show it the way, and otherwise not. To believe the recovery's signature alone would let a removed admin end the strand for it, so that is a known issue.
+- A phone that has slept through a recovery is told if the old voters can still show it the way, and otherwise not. To believe the recovery's signature alone would let a removed admin end the strand for it, so it is told only who has recovered the strand, as it would be with no deletion. Once its user opens the address, it is told of the deletion, and its writes are settled. That had been listed as a fault, but only the message of that `join` was wrong.
 
 These held, on the virtual clock, with a sleeping phone that had one write committed unheard and one unsent. One, two or three hosts were stopped at 16 moments of a deletion. It began at 17 moments of a host's removal, 17 of an addition and 4 of a migration of 24 MB. Every host erased the strand, and both verdicts were true. Those runs were not kept as tests.
 
 The tests pass under the race detector. The longest needs 43 s of one core, and compiling them over two minutes, so on crowded cores a run had timed out.
+
+## Former hosts
+
+A host takes a guest's id and voters on trust. So a changed program could bring a false strand to most of a strand's former hosts, make them the voters that they once were, and delete it. A phone that had slept since then believed that its strand had ended. `TestFormerHostsDoNotSpeakForAFalseStrandWithItsID` showed it, with a removed founder. By reading, those hosts would as well have answered the phone's writes, or signed a handover.
+
+| Option | Why not, or why |
+|---|---|
+| Trace the councils back to the id | That was our first guess. But the founder can make a true chain again, anyone can copy one from a probe's answer, and nothing ties a recovery to the id |
+| Have the admin sign too | A phone that doesn't know that admin would never be told, and one that she has since been removed from would believe her |
+| Never take a strand back | Pools move strands back and forth |
+| **Keep how far the strand had got, and never act as earlier voters** | Chosen. A host already kept a record of each strand that it had left |
+
+Such a host refuses the link, doesn't vote if it is given those voters anyway, and signs no deletion for them. A phone also takes the proof only from one of the voters that it is about.
+
+**The price.** A strand that has gone back in time can't use the hosts that it had left since, until it is recovered. Whoever knows a strand's id and a host's address can keep the strand off that host, by leaving a false one there. It could already do so by keeping one there.
+
+**Left open, by reading.** A host that has lost its disk has lost the record. And a false strand could come first, to hosts that the true one moves to later. It would have to guess their council exactly, and have them forget that they had signed for it. A record that is made with each signature would close that.

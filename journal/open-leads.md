@@ -8,6 +8,9 @@ Seen once each, with no script:
 - Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.
 - Two devices that had been full for 13 minutes had equal replicas 20 s after they got room, but their feeds were far behind. In one process, after 25 s of a full disk, a phone's feed and a voter's each took under 1.5 s for 8,000 commits.
 
+By reading:
+- A changed program could have hosts sign a handover in a false strand, [before the true one moves to them](deletion.md#former-hosts).
+
 Not tried: strands near 8 GiB; operators' commands on failing or hung disks; a sleeper behind a full relay after a removal.
 A lagging voter, crossed with a second membership, was the richest ground.
 

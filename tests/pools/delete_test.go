@@ -312,10 +312,15 @@ func TestAPhoneThatSleptThroughARecoveryIsToldOfTheDeletionAfterIt(t *testing.T)
 
 		phone.start()
 		own := must(phone.Strand("s0"))
-		w.queue(own)
+		id := w.queue(own)
 		time.Sleep(5 * time.Minute)
-		if must(own.Status(ctx)).Deleted {
-			w.Error(testkit.FaultIsGone)
+		if _, err := own.Exec(ctx, "UPDATE t SET n = 0"); !errors.Is(err, strandline.ErrNoQuorum) || !strings.Contains(err.Error(), "has recovered the strand") {
+			w.Fatal("before its user has taken the recovery for an admin's, the phone gets", err)
+		}
+		w.isDeleted(errOf(phone.Join(ctx, must(s.Address()), strandline.JoinOptions{NoWait: true})))
+		w.isDeleted(reasonOf(w.await(own, id)))
+		if !must(own.Status(ctx)).Deleted {
+			w.Error("its status doesn't say so")
 		}
 	})
 }

@@ -36,7 +36,7 @@ func (receiver) Displaced() {}
 
 // route passes one of the strand's messages to the part that it is for. Its sender may be a stranger.
 func (d *Device) route(from ids.Device, e *wire.Envelope) {
-	d.contact.HeardOfDeletion(e.GetStanding())
+	d.contact.HeardOfDeletion(from, e.GetStanding())
 	sameHistory := e.GetHistory() == d.strand.History()
 	if !sameHistory && !d.contact.Meet(from, e) {
 		return

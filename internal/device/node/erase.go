@@ -46,9 +46,25 @@ func forgotten(last *wire.Membership) *wire.Membership {
 
 // recordOfLeaving returns what the device has kept of a strand that it deleted, or nil.
 func (n *Node) recordOfLeaving(id ids.Strand) *wire.Membership {
+	if last := n.savedMembership(id); last.GetForgotten() {
+		return last
+	}
+	return nil
+}
+
+// outlived returns how far a strand had got whenever the device gave it up. An earlier release kept only the last council.
+func (n *Node) outlived(id ids.Strand) council.Outlived {
+	last := n.savedMembership(id)
+	if last.GetForgotten() && last.GetOutlived() == nil && last.GetCouncil() != nil {
+		return council.Outlived{last.GetCouncil()}
+	}
+	return last.GetOutlived()
+}
+
+func (n *Node) savedMembership(id ids.Strand) *wire.Membership {
 	saved, err := n.device.Disk.Get(member.MembershipKey(id))
 	last := new(wire.Membership)
-	if err != nil || wire.Unmarshal(saved, last) != nil || !last.GetForgotten() {
+	if err != nil || wire.Unmarshal(saved, last) != nil {
 		return nil
 	}
 	return last
@@ -132,6 +148,9 @@ func (n *Node) erase(s *strand.Strand, e erasure) error {
 			if next.GetForgotten() {
 				next.Council = s.VotersNumber()
 			}
+			if next != nil {
+				next.Outlived = s.Outlived()
+			}
 			err = n.commitErasure(slot.id, e, next)
 		}
 		if err == nil {
@@ -193,6 +212,7 @@ func (n *Node) eraseUnopened(id ids.Strand, prepare func(last *wire.Membership) 
 		next := forgotten(slot.membership)
 		if voters := slot.membership.GetCouncil(); voters != nil {
 			next.Council = council.Renumbered(voters, voters.GetNumber())
+			next.Outlived = council.Outlived(slot.membership.GetOutlived()).With(voters)
 		}
 		err = n.commitErasure(id, erasure{}, next)
 	}

@@ -1,9 +1,19 @@
 package node
 
 import (
+	"context"
+
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
+
+// CreateWith founds a strand whose id follows from a salt. Only a changed program uses one twice.
+func (n *Node) CreateWith(ctx context.Context, name string, salt uint64) error {
+	_, err := n.create(ctx, roster.Founding{Name: name, Salt: salt, Relays: n.config.Relays}, pages.Empty{}, ids.Device{})
+	return err
+}
 
 // OpenStrands counts those that are not folded.
 func (n *Node) OpenStrands() int { return len(n.openSlots()) }

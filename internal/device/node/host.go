@@ -17,7 +17,9 @@ import (
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/quota"
+	"github.com/strandline/strandline/internal/strands/join"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/invite"
 )
 
@@ -220,7 +222,7 @@ func (h *Host) beEnlisted(ctx context.Context, sender ids.Device, request *wire.
 	if err != nil {
 		return err
 	}
-	if err := h.checkBars(l.Strand, creator); err != nil {
+	if err := cmp.Or(h.checkBars(l.Strand, creator), h.checkNotOutlived(l)); err != nil {
 		return err
 	}
 	if held, err := h.StrandByID(l.Strand); err == nil {
@@ -243,6 +245,15 @@ func (h *Host) beEnlisted(ctx context.Context, sender ids.Device, request *wire.
 	h.dropEviction(l.Strand)
 	if _, err = h.join(ctx, joining{link: l, creator: creator}); err != nil && h.slotOf(l.Strand) == nil {
 		h.device.Quota.Release(l.Strand)
+	}
+	return err
+}
+
+// checkNotOutlived refuses a strand in which this host would be made a voter, and then never vote.
+func (h *Host) checkNotOutlived(l invite.Link) error {
+	m, err := join.Invited(l, "", "")
+	if voters := m.GetCouncil(); err == nil && h.slotOf(l.Strand) == nil && h.outlived(l.Strand).Bars(h.device.Self, council.Renumbered(voters, voters.GetNumber()+1, h.device.Self)) {
+		return failure.New(failure.Forbidden, "the host has stored a later state of a strand with this id, so this one has gone back in time or is false. Use another host, or recover the strand first")
 	}
 	return err
 }

@@ -89,6 +89,7 @@ func (n *Node) add(batch *store.Batch, id ids.Strand, m *wire.Membership, creato
 	if n.ctx.Err() != nil {
 		return nil, strand.ErrClosed
 	}
+	m.Outlived = n.outlived(id)
 	putRecords(batch, id, m, creator)
 	n.device.Witness.PutDisk(batch)
 	if err := batch.Commit(true); err != nil {
@@ -144,7 +145,9 @@ func (n *Node) join(ctx context.Context, j joining) (*strand.Strand, error) {
 	if held, err := n.StrandByID(j.link.Strand); err == nil {
 		history := held.Admission().History()
 		if isMember, err := held.Admission().Revisit(ctx, j.link, j.memberName, j.noCopy, j.creator.IsZero()); err != nil {
-			if held.Admission().History() != history && !held.Removed() {
+			if held.Deleted() {
+				err = roster.ErrDeleted
+			} else if held.Admission().History() != history && !held.Removed() {
 				err = failure.Unfinished(err, "this device has followed the recovery, but has not heard from its voters since: %v. Repeat the join to carry on", err)
 			} else if held.Admission().History() != history {
 				err = failure.New(failure.From(err).Code, "this device has moved to the link's history, where it is no member, so its queued writes won't run, "+

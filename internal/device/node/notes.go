@@ -72,12 +72,18 @@ func (n *notes) of(id ids.Strand) *wire.Note {
 	return found
 }
 
-// speakingFor returns a strand's note, unless the node holds a living strand of that id: anyone can have a host store one under another's.
+// speakingFor returns a strand's note, unless the node holds a living strand of that id, or has outlived those voters: anyone can have a host store one under another's.
 func (n *notes) speakingFor(id ids.Strand, held *strand.Strand) *wire.Note {
 	if held == nil && n.slotOf(id) == nil || held != nil && held.Deleted() {
-		return n.of(id)
+		if note := n.of(id); note != nil && !council.Outlived(n.savedMembership(id).GetOutlived()).Bars(n.device.Self, lastVoters(note)) {
+			return note
+		}
 	}
 	return nil
+}
+
+func lastVoters(note *wire.Note) *wire.Council {
+	return note.GetCouncils()[len(note.GetCouncils())-1]
 }
 
 func (n *notes) start() {
@@ -191,7 +197,7 @@ func (n *notes) noteTold(id ids.Strand, d ids.Device) {
 
 // answerProbe tells anyone, as a voter tells anyone its councils. An earlier release takes a majority of these for its removal.
 func (n *notes) answerProbe(to ids.Device, id ids.Strand, note *wire.Note, e *wire.Envelope) {
-	last := note.GetCouncils()[len(note.GetCouncils())-1]
+	last := lastVoters(note)
 	standing := &wire.Standing{
 		ProbeSent: e.GetProbe().GetSent(), Term: last.GetEpoch() << council.EpochShift, Deletion: note.GetDeletion(),
 		Councils: council.Page(council.Since(note.GetCouncils(), e.GetHistory(), e.GetProbe().GetNumber())),
@@ -210,7 +216,7 @@ func isAboutDeletion(call *wire.Call) bool {
 func (n *notes) serve(ctx context.Context, from ids.Device, id ids.Strand, s *strand.Strand, call *wire.Call) (*wire.Reply, error) {
 	switch note := n.speakingFor(id, s); {
 	case note != nil && call.GetDeletion() != nil:
-		own := council.SignDeletion(n.device.Key, id, note.GetCouncils(), call.GetDeletion())
+		own := council.SignDeletion(n.device.Key, id, note.GetCouncils(), n.savedMembership(id).GetOutlived(), call.GetDeletion())
 		return &wire.Reply{Body: wire.Marshal(note.GetDeletion().With(own))}, nil
 	case note != nil:
 		return n.settle(ctx, from, id, call)

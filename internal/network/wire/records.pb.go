@@ -778,7 +778,9 @@ type Membership struct {
 	// How much of the unfinished copy has come over metered networks. After a crash it is rounded up.
 	MeteredBytes int64 `protobuf:"varint,90,opt,name=metered_bytes,json=meteredBytes,proto3" json:"metered_bytes,omitempty"`
 	// The devices with idle live queries that this voter has promised to tell of each new term.
-	Watchers      [][]byte `protobuf:"bytes,91,rep,name=watchers,proto3" json:"watchers,omitempty"`
+	Watchers [][]byte `protobuf:"bytes,91,rep,name=watchers,proto3" json:"watchers,omitempty"`
+	// For each history in which an earlier membership voted, a council with no devices. All before its number have ended.
+	Outlived      []*Council `protobuf:"bytes,470,rep,name=outlived,proto3" json:"outlived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1180,6 +1182,13 @@ func (x *Membership) GetMeteredBytes() int64 {
 func (x *Membership) GetWatchers() [][]byte {
 	if x != nil {
 		return x.Watchers
+	}
+	return nil
+}
+
+func (x *Membership) GetOutlived() []*Council {
+	if x != nil {
+		return x.Outlived
 	}
 	return nil
 }
@@ -2250,7 +2259,7 @@ const file_strandline_wire_records_proto_rawDesc = "" +
 	"\x06leader\x18\x01 \x01(\fR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x0e\n" +
-	"\x02at\x18\x04 \x01(\x03R\x02at\"\xd1\x0e\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\"\x88\x0f\n" +
 	"\n" +
 	"Membership\x12=\n" +
 	"\vleader_hint\x18\xd2\x01 \x01(\v2\x1b.strandline.wire.LeaderHintR\n" +
@@ -2319,7 +2328,8 @@ const file_strandline_wire_records_proto_rawDesc = "" +
 	"\n" +
 	"deleted_at\x18\xfd\x02 \x03(\fR\tdeletedAt\x12#\n" +
 	"\rmetered_bytes\x18Z \x01(\x03R\fmeteredBytes\x12\x1a\n" +
-	"\bwatchers\x18[ \x03(\fR\bwatchers\"\x99\x02\n" +
+	"\bwatchers\x18[ \x03(\fR\bwatchers\x125\n" +
+	"\boutlived\x18\xd6\x03 \x03(\v2\x18.strandline.wire.CouncilR\boutlived\"\x99\x02\n" +
 	"\x06Notice\x120\n" +
 	"\x06former\x18\x01 \x01(\v2\x18.strandline.wire.CouncilR\x06former\x12\x16\n" +
 	"\x06relays\x18\x03 \x03(\tR\x06relays\x12\x18\n" +
@@ -2470,26 +2480,27 @@ var file_strandline_wire_records_proto_depIdxs = []int32{
 	23, // 9: strandline.wire.Membership.closed:type_name -> strandline.wire.Close
 	21, // 10: strandline.wire.Membership.gone_back_from:type_name -> strandline.wire.Council
 	9,  // 11: strandline.wire.Membership.unproven:type_name -> strandline.wire.Membership
-	21, // 12: strandline.wire.Notice.former:type_name -> strandline.wire.Council
-	21, // 13: strandline.wire.Notice.recovery:type_name -> strandline.wire.Council
-	13, // 14: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
-	12, // 15: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
-	24, // 16: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
-	24, // 17: strandline.wire.Outcome.failed_part:type_name -> strandline.wire.Failure
-	25, // 18: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
-	26, // 19: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
-	14, // 20: strandline.wire.DismissedWrite.write:type_name -> strandline.wire.QueuedWrite
-	27, // 21: strandline.wire.Note.deletion:type_name -> strandline.wire.Deletion
-	21, // 22: strandline.wire.Note.councils:type_name -> strandline.wire.Council
-	20, // 23: strandline.wire.Remains.devices:type_name -> strandline.wire.Remains.Device
-	18, // 24: strandline.wire.Remains.runs:type_name -> strandline.wire.Remains.Run
-	19, // 25: strandline.wire.Remains.keys:type_name -> strandline.wire.Remains.Key
-	26, // 26: strandline.wire.Remains.Run.verdicts:type_name -> strandline.wire.Verdict
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	21, // 12: strandline.wire.Membership.outlived:type_name -> strandline.wire.Council
+	21, // 13: strandline.wire.Notice.former:type_name -> strandline.wire.Council
+	21, // 14: strandline.wire.Notice.recovery:type_name -> strandline.wire.Council
+	13, // 15: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
+	12, // 16: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
+	24, // 17: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
+	24, // 18: strandline.wire.Outcome.failed_part:type_name -> strandline.wire.Failure
+	25, // 19: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
+	26, // 20: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
+	14, // 21: strandline.wire.DismissedWrite.write:type_name -> strandline.wire.QueuedWrite
+	27, // 22: strandline.wire.Note.deletion:type_name -> strandline.wire.Deletion
+	21, // 23: strandline.wire.Note.councils:type_name -> strandline.wire.Council
+	20, // 24: strandline.wire.Remains.devices:type_name -> strandline.wire.Remains.Device
+	18, // 25: strandline.wire.Remains.runs:type_name -> strandline.wire.Remains.Run
+	19, // 26: strandline.wire.Remains.keys:type_name -> strandline.wire.Remains.Key
+	26, // 27: strandline.wire.Remains.Run.verdicts:type_name -> strandline.wire.Verdict
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_strandline_wire_records_proto_init() }

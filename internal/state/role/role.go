@@ -88,7 +88,7 @@ func Next(f Facts) (Role, Task) {
 		return Copying, Copy
 	}
 	role := Following
-	if f.Seated() {
+	if f.Seated() && !council.Outlived(f.Membership.GetOutlived()).Bars(f.Self, f.Replica.Council()) {
 		role = Voting
 	}
 	switch {

@@ -48,6 +48,13 @@ func restored(f *role.Facts)  { f.Disk++ }
 func verified(f *role.Facts)  { f.Membership.VerifiedDisk = f.Disk }
 func reelected(f *role.Facts) { f.Voters = council.New(0, 9, ids.Device{3}) }
 
+// leftAt has it among the replica's voters, and give the strand up before, when those had a number.
+func leftAt(number uint64) change {
+	return func(f *role.Facts) {
+		f.Replica.Config.Councils, f.Membership.Outlived = []*wire.Council{council.New(0, 3, self)}, []*wire.Council{council.New(0, number)}
+	}
+}
+
 func recoveredAs(salt uint64) change {
 	return func(f *role.Facts) { f.Voters = &wire.Council{Epoch: 1, Salt: salt} }
 }
@@ -65,6 +72,8 @@ func TestTransitions(t *testing.T) {
 		"is dropping its copy":                {[]change{noCopy, outlined}, role.Remote, role.None},
 		"is fetching a copy after all":        {[]change{empty, outlined}, role.Copying, role.Copy},
 		"has just joined":                     {[]change{empty}, role.Copying, role.Copy},
+		"has returned to its seat":            {[]change{voter, leftAt(3)}, role.Voting, role.None},
+		"is given voters that have ended":     {[]change{voter, leftAt(4)}, role.Following, role.None},
 		"is up to date":                       {nil, role.Following, role.None},
 		"knows newer voters than its replica": {[]change{reelected}, role.Following, role.None},
 		"is too far behind for the feed":      {[]change{behind}, role.Copying, role.Copy},

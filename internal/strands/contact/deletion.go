@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/transactions/txn"
@@ -38,12 +39,13 @@ func (c *Contact) Delete(ctx context.Context) error {
 }
 
 // HeardOfDeletion takes anyone's answer to a probe, and acts on it if it proves that the strand has been deleted.
-func (c *Contact) HeardOfDeletion(s *wire.Standing) {
+// It must come from one of those voters, since a false strand could have had their signatures before they were this one's.
+func (c *Contact) HeardOfDeletion(from ids.Device, s *wire.Standing) {
 	if s.GetDeletion() == nil || c.Deleted() {
 		return
 	}
 	voters := council.Advance(c.ID, c.Courier.Voters(), s.GetCouncils(), nil)
-	if signers := council.ProveDeletion(c.ID, voters, s.GetDeletion()); signers != nil {
+	if signers := council.ProveDeletion(c.ID, voters, s.GetDeletion()); signers != nil && council.Has(voters, from) {
 		c.Courier.Adopt(voters)
 		c.Once(&c.notingDeletion, func(ctx context.Context) {
 			_ = c.Remember(func(m *wire.Membership) { m.Council = voters }) // so that it can reach them

@@ -44,7 +44,7 @@ func (s *Strand) SignDeletion(ctx context.Context, asker ids.Device, voters *wir
 	}
 	switch state := s.local.Replica.State(); {
 	case holdsDeletion(s.local, state):
-		return new(wire.Deletion).With(council.SignDeletion(s.local.Device.Key, s.ID(), state.Config.GetCouncils(), voters)), nil
+		return new(wire.Deletion).With(council.SignDeletion(s.local.Device.Key, s.ID(), state.Config.GetCouncils(), s.Membership().GetOutlived(), voters)), nil
 	case s.Deleted():
 		return new(wire.Deletion), nil
 	}
@@ -93,7 +93,7 @@ func (s *Strand) Bury(ctx context.Context, keep func(*wire.Note, *wire.Remains) 
 func (s *Strand) gatherSignatures(ctx context.Context, voters *wire.Council) *wire.Deletion {
 	ctx, cancel := context.WithTimeout(link.Awaited(ctx), timing.Answer)
 	defer cancel()
-	all := new(wire.Deletion).With(council.SignDeletion(s.local.Device.Key, s.ID(), []*wire.Council{voters}, voters))
+	all := new(wire.Deletion).With(council.SignDeletion(s.local.Device.Key, s.ID(), []*wire.Council{voters}, s.Membership().GetOutlived(), voters))
 	var mu sync.Mutex
 	var asking task.Group
 	for _, d := range slices.DeleteFunc(council.Devices(voters), func(d ids.Device) bool { return d == s.local.Device.Self }) {

@@ -50,7 +50,7 @@ func (r *Router) Receive(from ids.Device, e *wire.Envelope) {
 		return
 	}
 	if s := e.GetStanding(); s.GetDeletion() != nil && !holdsDeletion(r.Strand, r.Replica.State()) { // or it has a note of its own to make first
-		r.contact.HeardOfDeletion(s)
+		r.contact.HeardOfDeletion(from, s)
 	}
 	if !r.admit(from, e) {
 		return

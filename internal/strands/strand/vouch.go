@@ -2,6 +2,7 @@ package strand
 
 import (
 	"context"
+	"slices"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/commit/courier"
@@ -48,6 +49,18 @@ func (s *Strand) Waiting() (wait courier.Wait, waiting bool) {
 func (s *Strand) VotersNumber() *wire.Council {
 	voters := s.local.Courier.Voters()
 	return council.Renumbered(voters, voters.GetNumber())
+}
+
+// Outlived returns what must outlast the device's copy, if that is erased. A deleted strand's last voters still speak for it.
+func (s *Strand) Outlived() council.Outlived {
+	outlived, chain := council.Outlived(s.Membership().GetOutlived()), s.local.Replica.State().Config.GetCouncils()
+	if s.Deleted() || !slices.ContainsFunc(chain, func(c *wire.Council) bool { return council.Has(c, s.local.Device.Self) }) {
+		return outlived
+	}
+	if voters := s.local.Courier.Voters(); council.Compare(voters, chain[len(chain)-1]) > 0 {
+		chain = append(slices.Clip(chain), voters)
+	}
+	return outlived.With(chain...)
 }
 
 // AwaitsOperator is [voting.Seat.AwaitsOperator].

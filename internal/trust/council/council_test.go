@@ -102,7 +102,7 @@ func TestOnlyAMajorityOfTheLastVotersProvesADeletion(t *testing.T) {
 	last := signed(strand, council.New(0, 5, device(1), device(2), device(3)), 1, 2)
 	fork := council.NewRecovery(key(9), strand, last, last, council.Point{}, time.Time{}) // as a removed admin can make from a backup
 	word := func(n byte, id ids.Strand, of *wire.Council) *wire.Signature {
-		return council.SignDeletion(key(n), id, []*wire.Council{of}, of)
+		return council.SignDeletion(key(n), id, []*wire.Council{of}, nil, of)
 	}
 	for name, c := range map[string]struct {
 		second   *wire.Signature
@@ -113,9 +113,12 @@ func TestOnlyAMajorityOfTheLastVotersProvesADeletion(t *testing.T) {
 		"a stranger":                       {word(9, strand, last), false},
 		"of another strand":                {word(2, ids.Strand{2}, last), false},
 		"of other voters":                  {word(2, strand, before), false},
-		"by one that stopped a step early": {council.SignDeletion(key(2), strand, []*wire.Council{before}, last), true},
-		"by one of a later history":        {council.SignDeletion(key(2), strand, []*wire.Council{last, fork}, last), false},
-		"by one of a false strand":         {council.SignDeletion(key(2), strand, []*wire.Council{council.New(0, 4, device(2), device(9))}, last), false},
+		"by one that stopped a step early": {council.SignDeletion(key(2), strand, []*wire.Council{before}, nil, last), true},
+		"by one of a later history":        {council.SignDeletion(key(2), strand, []*wire.Council{last, fork}, nil, last), false},
+		"by one that has outlived them":    {council.SignDeletion(key(2), strand, []*wire.Council{last}, council.Outlived{}.With(council.Renumbered(last, last.GetNumber()+1)), last), false},
+		"by one that left at a recovery":   {council.SignDeletion(key(2), strand, []*wire.Council{last}, council.Outlived{}.With(last, fork), last), false},
+		"by one that left and returned":    {council.SignDeletion(key(2), strand, []*wire.Council{last}, council.Outlived{}.With(before, last), last), true},
+		"by one of a false strand":         {council.SignDeletion(key(2), strand, []*wire.Council{council.New(0, 4, device(2), device(9))}, nil, last), false},
 	} {
 		proof := &wire.Deletion{Signatures: []*wire.Signature{word(1, strand, last), c.second}}
 		if believed := council.ProveDeletion(strand, last, proof) != nil; believed != c.believed {

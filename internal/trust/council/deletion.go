@@ -19,10 +19,10 @@ func deletionStatement(strand ids.Strand, voters *wire.Council) []byte {
 
 // SignDeletion returns the word of a voter whose strand has had a chain of councils, or nil if the given voters are neither
 // among those of its last history nor the next. A change of voters may commit just after the deletion, and those on either side must be able to finish.
-func SignDeletion(key ed25519.PrivateKey, strand ids.Strand, chain []*wire.Council, voters *wire.Council) *wire.Signature {
+func SignDeletion(key ed25519.PrivateKey, strand ids.Strand, chain []*wire.Council, outlived Outlived, voters *wire.Council) *wire.Signature {
 	d, signed := ids.DeviceOf(key), deletionStatement(strand, voters)
 	isThat := func(c *wire.Council) bool { return bytes.Equal(deletionStatement(strand, c), signed) }
-	if len(chain) == 0 {
+	if len(chain) == 0 || outlived.Bars(d, voters) {
 		return nil
 	}
 	// The history that a recovery went on from may be alive, as when a removed admin has made it from a backup.
