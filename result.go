@@ -18,7 +18,7 @@ type Stamp struct {
 	Position Position `json:"position"`
 	// Stale is set if the snapshot was not confirmed to be current.
 	Stale bool `json:"stale"`
-	// LacksOwnWrites is set if a stale snapshot is older than a commit that this device has acknowledged.
+	// LacksOwnWrites is set if a stale snapshot is older than a commit or a rejection that this device has been told of.
 	// After a crash within 2 s of a write it is set until the device has reached a majority, since it can't tell before.
 	LacksOwnWrites bool `json:"lacks_own_writes,omitempty"`
 	// Provisional is set if a [Chained] transaction also sees this device's pending ones, which may yet fail.

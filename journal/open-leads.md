@@ -4,10 +4,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could lose data or answer wrongly
 
-Seen once each, with no script:
-- Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.
-- Two devices that had been full for 13 minutes had equal replicas 20 s after they got room, but their feeds were far behind. In one process, after 25 s of a full disk, a phone's feed and a voter's each took under 1.5 s for 8,000 commits.
-
 By reading:
 - A changed program could have hosts sign a handover in a false strand, [before the true one moves to them](deletion.md#former-hosts).
 
@@ -15,6 +11,9 @@ Not tried: strands near 8 GiB; operators' commands on failing or hung disks; a s
 A lagging voter, crossed with a second membership, was the richest ground.
 
 Followed up, and no loss:
+- Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed. That is [a bug of that release](bugs/rebooted-old-storage-never-freezes.md), whose fix has to be in the hosts, and has been since a54737ec. Such hosts have no quorum, so they commit nothing meanwhile. The old program was not run again.
+- Two devices that had been full for 13 minutes had equal replicas 20 s after they got room, but their feeds were far behind. On the virtual clock, with 780 commits, a phone's feed and a voter's each gave every commit in order within 2 s (`TestAFeedMissesNothingThoughItsDiskWasLongFull` keeps 130). That clock doesn't count the work of reading them, which in one process was under 1.5 s for 8,000. So it was probably only that work, but the first run was not repeated.
+- A light device logged that a transaction in doubt could not be put in the outbox, whenever its caller's context had ended. The sender recorded it a moment later, and its ticket gave the true outcome even after a kill. But that kill left it unlisted, and the message blamed a sound disk. It is now recorded before the call returns (`TestAWriteWhoseCallerGivesUpIsInTheOutboxAsItReturns`).
 - A removed admin who had recovered, and then made a direct write there, doesn't show `removed` when the old voter returns. By reading, that is [the rule](../docs/formats/protocol.md) at work: a founder goes back by itself only if its outbox holds every commit since. Otherwise it halts until its user chooses.
 - An only voter's vouched rollback doesn't bar the restore of a file with no mark. By reading, `vouch` refuses a disk that anything shows to be old, so this needs an operator's false word, which the guarantees list. A marked file from the lost stretch is still refused. Counting each `vouch` as a fork would refuse plain SQL files after every true one.
 - A lone old host that returns after a guest's recovery keeps that guest. That showed again. One of three voters is no majority, so it may neither follow the recovery nor commit: its write got `no_quorum`, and its status named the recovery. It holds the room until a forced eviction, which worked.
@@ -64,7 +63,3 @@ All are from reading, unless they say otherwise.
 - A browser's start grows with its outbox, to 21 s at 98,000 writes.
 - A voter that applied a removal under the last release doesn't list that seat as departed. An old phone shows `maybe_undone` as `rejected`.
 - Seen once each: a false `history_gone` from an old voter across a leap; two of 360 `Update` calls ran out their 20 s at a round trip of 200 ms.
-
-## From all of Payday, and from large migrations
-
-- In [the whole of Payday](payday-after-the-rebuild.md), devices often logged that a transaction in doubt could not be put in the outbox, because its context had ended. The caller gets `unknown_outcome`, with a message that blames the disk. Whether the record is still written afterwards was not checked.

@@ -65,3 +65,9 @@ In a failure, catching up is the backlog of devices that stay awake, which is mo
 ## What a second reader broke
 
 A stale read after such a rejection can be older than it, as one after a busy device's already could. [The guarantees](../docs/guarantees.md) didn't say so, and now do. A fresh read can't. By a reading of the code, HTTP and libSQL send no position 0, and only Go's `Reply` shows it.
+
+## The promise restored
+
+That had weakened a promise: in the last release a woken phone's rejection had its position, and the next stale read was not behind it. A commit has the same need, and meets it with no wait, since the *next stale read* waits for it instead. So a rejection that the replica lacks now counts among the device's own writes. That read waits half a second at most, and otherwise says that it lacks them.
+The woken phone's rejection has its position again, and still fetches nothing unless somebody reads. A busy device's has none, as in the last release, but no read is now behind it unlabelled (`TestAStaleReadIsNotBehindARejectionWithoutSayingSo`, which failed in all three cases before).
+What differs from that release: a woken phone that is cut off just after its rejection has been told a position that its next stale read lacks. That read is labelled.

@@ -31,7 +31,8 @@ func (o *Outbox) takeOver(ctx context.Context, doubt *wire.QueuedWrite) error {
 	o.unrecorded = append(o.unrecorded, doubt) // the device bounds its transactions that have no verdict
 	o.mu.Unlock()
 	err := o.change(ctx, func(begin func() error) error {
-		if err := begin(); err != nil {
+		// The caller's giving up is the usual cause of a doubt, and no reason to leave it unrecorded.
+		if err := begin(); err != nil && err != context.Cause(ctx) { //nolint:errorlint // any failure with its code would match
 			return err
 		}
 		return o.recordDoubts()

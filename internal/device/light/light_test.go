@@ -276,6 +276,18 @@ func (w *world) commitUnheard(p *phone, witness *voter, id string) string {
 	return failure.From(<-ended).ID
 }
 
+func TestAWriteWhoseCallerGivesUpIsInTheOutboxAsItReturns(t *testing.T) {
+	w := startWorld(t)
+	p := w.addPhone()
+	id := w.commitUnheard(p, w.voters[0], "a")
+	p = w.open(p.kill())
+	if listed := must(p.Outbox().List()); len(listed) != 1 || listed[0].ID != id {
+		t.Errorf("after a kill, the outbox has %+v, and not %s", listed, id)
+	}
+	check(w.verdict(p, id))
+	w.wantPaid("a")
+}
+
 func TestItFollowsARecoveryOnlyOnItsUsersWord(t *testing.T) {
 	w := startWorld(t)
 	// The doubter queues nothing, since a lost queued write has the whole outbox checked anyway.

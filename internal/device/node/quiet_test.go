@@ -264,6 +264,41 @@ func TestAWokenPhoneHearsOfARejectionAsSoonAsOfACommit(t *testing.T) {
 	})
 }
 
+func TestAStaleReadIsNotBehindARejectionWithoutSayingSo(t *testing.T) {
+	for name, c := range map[string]struct{ wakes, isCutOff bool }{"woken": {true, false}, "woken and cut off": {true, true}, "busy": {}} {
+		t.Run(name, func(t *testing.T) {
+			wakes, isCutOff := c.wakes, c.isCutOff
+			run(t, 3, 1, func(c *cluster) {
+				phone := c.devices[3]
+				phone.node.Suspend()
+				time.Sleep(time.Minute)
+				c.devices[0].mustExec(increment)
+				if phone.node.Resume(); !wakes {
+					phone.wantCount(strand.Fresh, 1)
+					phone.strand().Transactions().PlaceFailure(c.Context(), phone.mustExec(increment), nil)
+				}
+				c.net.SetFate(func(_, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+					if e := new(wire.Envelope); to == phone.id && wire.Unmarshal(message, e) == nil && e.GetFeed() != nil {
+						return 5 * oneWay, isCutOff
+					}
+					return oneWay, false
+				})
+				rejectedAt := c.devices[0].mustExec(increment).Position
+				receipt, err := phone.exec("UPDATE t SET n = -1")
+				if receipt = phone.strand().Transactions().PlaceFailure(c.Context(), receipt, err); err == nil || wakes && receipt.FailedAt != rejectedAt {
+					c.Fatalf("after a commit at %d, the write gave %+v, %v", rejectedAt, receipt, err)
+				}
+				reading, err := phone.strand().Read(c.Context(), strand.Stale)
+				c.must(err)
+				defer reading.Release()
+				if isBehind := reading.Env.Position < rejectedAt; isBehind != isCutOff || reading.LacksOwnWrites != isCutOff {
+					c.Errorf("after a rejection at %d, a stale read has %+v", rejectedAt, reading.Stamp())
+				}
+			})
+		})
+	}
+}
+
 func TestIdleDevicesCheckTheirFeedsAtDifferentMoments(t *testing.T) {
 	const phones = 5
 	run(t, 1, phones, func(c *cluster) {

@@ -12,7 +12,7 @@ import (
 // A rejection, and a transaction that writes nothing, are reads of the state that they name. The leader's is usually ahead of
 // the replica, and the device's next stale read must not go back behind it.
 
-// PlaceFailure leaves a failure its position only if the replica has that state, or gets it in a moment.
+// PlaceFailure leaves a failure its position only if the replica has that state, or gets it in a moment, or has just woken.
 // The verdict stands either way.
 func (m *Manager) PlaceFailure(ctx context.Context, r txn.Receipt, err error) txn.Receipt {
 	// A position isn't worth slowing a device that sends one write after another.
@@ -25,12 +25,17 @@ func (m *Manager) PlaceFailure(ctx context.Context, r txn.Receipt, err error) tx
 		}
 		return r
 	}
+	isConflict, isWoken := errors.Is(err, failure.Conflict), m.feed.JustWoken()
 	// After a conflict it is the next attempt that waits. A phone that woke only to pay would fetch all that it has slept through.
-	if m.replica.State().Position < r.FailedAt && !busy && !errors.Is(err, failure.Conflict) && !m.behind() && !m.feed.JustWoken() {
+	if m.replica.State().Position < r.FailedAt && !busy && !isConflict && !m.behind() && !isWoken {
 		m.feed.Need(r.Index)
 		m.reader.WaitBriefly(ctx, OwnWritesWait, r.Index)
 	}
-	if !m.shows(ctx, r.FailedAt) {
+	if m.shows(ctx, r.FailedAt) {
+		return r
+	}
+	// As after a commit, the next stale read waits for that state, or says that it lacks it.
+	if isOwn := !isConflict && m.strand.Own.Acknowledge(ctx, r.Index); !isOwn || !isWoken {
 		r.FailedAt = 0
 	}
 	return r
