@@ -64,4 +64,5 @@ Such a host refuses the link, doesn't vote if it is given those voters anyway, a
 
 **The price.** A strand that has gone back in time can't use the hosts that it had left since, until it is recovered. Whoever knows a strand's id and a host's address can keep the strand off that host, by leaving a false one there. It could already do so by keeping one there.
 
-**Left open, by reading.** A host that has lost its disk has lost the record. And a false strand could come first, to hosts that the true one moves to later. It would have to guess their council exactly, and have them forget that they had signed for it. A record that is made with each signature would close that.
+**Left open, by reading.** A host that has lost its disk has lost the record. The last voters before a recovery are not barred. They were at first, but an admin may choose their history after they have erased it, and `TestAHostThatOnlyTheLosingHistoryRemovedCanBeAddedAgain` then failed. Such a host has nothing left by which to check that choice. So a phone that has slept through a recovery, which most of its voters followed and later left, can still be misled.
+And a false strand could come first, to hosts that the true one moves to later. It would have to guess their council exactly, and have them forget that they had signed for it. A record that is made with each signature would close that.

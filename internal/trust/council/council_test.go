@@ -116,7 +116,6 @@ func TestOnlyAMajorityOfTheLastVotersProvesADeletion(t *testing.T) {
 		"by one that stopped a step early": {council.SignDeletion(key(2), strand, []*wire.Council{before}, nil, last), true},
 		"by one of a later history":        {council.SignDeletion(key(2), strand, []*wire.Council{last, fork}, nil, last), false},
 		"by one that has outlived them":    {council.SignDeletion(key(2), strand, []*wire.Council{last}, council.Outlived{}.With(council.Renumbered(last, last.GetNumber()+1)), last), false},
-		"by one that left at a recovery":   {council.SignDeletion(key(2), strand, []*wire.Council{last}, council.Outlived{}.With(last, fork), last), false},
 		"by one that left and returned":    {council.SignDeletion(key(2), strand, []*wire.Council{last}, council.Outlived{}.With(before, last), last), true},
 		"by one of a false strand":         {council.SignDeletion(key(2), strand, []*wire.Council{council.New(0, 4, device(2), device(9))}, nil, last), false},
 	} {

@@ -16,14 +16,11 @@ type Outlived []*wire.Council
 // maxOutlived bounds the histories. Beyond it, every council counts as ended.
 const maxOutlived = 64
 
-// With adds what a chain shows. A history that another follows has ended with its last council.
+// With adds what a chain shows. The last council before a recovery has not ended, since an admin may yet choose its history.
 func (o Outlived) With(chain ...*wire.Council) Outlived {
 	o = slices.Clone(o)
-	for i, c := range chain {
+	for _, c := range chain {
 		next := Renumbered(c, c.GetNumber())
-		if i+1 < len(chain) && History(chain[i+1]) != History(c) {
-			next.Number++
-		}
 		if at := o.find(c); at < 0 && len(o) <= maxOutlived {
 			o = append(o, next)
 		} else if at >= 0 && o[at].GetNumber() < next.GetNumber() {
