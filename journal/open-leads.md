@@ -4,9 +4,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could lose data or answer wrongly
 
-By reading:
-- A changed program could have hosts sign a handover in a false strand, [before the true one moves to them](deletion.md#former-hosts). It could also have the last hosts from before a recovery act as those voters again, once they have erased the strand.
-
 Not tried: strands near 8 GiB; operators' commands on failing or hung disks; a sleeper behind a full relay after a removal.
 A lagging voter, crossed with a second membership, was the richest ground.
 

@@ -145,11 +145,12 @@ func (n *Node) join(ctx context.Context, j joining) (*strand.Strand, error) {
 	if held, err := n.StrandByID(j.link.Strand); err == nil {
 		history := held.Admission().History()
 		if isMember, err := held.Admission().Revisit(ctx, j.link, j.memberName, j.noCopy, j.creator.IsZero()); err != nil {
-			if held.Deleted() {
+			switch hasMoved := held.Admission().History() != history; {
+			case held.Deleted():
 				err = roster.ErrDeleted
-			} else if held.Admission().History() != history && !held.Removed() {
+			case hasMoved && !held.Removed():
 				err = failure.Unfinished(err, "this device has followed the recovery, but has not heard from its voters since: %v. Repeat the join to carry on", err)
-			} else if held.Admission().History() != history {
+			case hasMoved:
 				err = failure.New(failure.From(err).Code, "this device has moved to the link's history, where it is no member, so its queued writes won't run, "+
 					"and `strandline status` names any copy that it has saved. The link did not admit it: %v", err)
 			}
