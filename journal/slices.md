@@ -199,8 +199,27 @@ Each cell has seeds 701, 702 and 703. **7940fab8 lost 8% of its hosts' time to o
 
 - Relays' bytes fell by a tenth. Hosts' time was about a tenth lower in each pair, but the ranges overlap.
 - The peak's p99 now misses 200 ms on every seed. [The beat](beat.md) adds some milliseconds, so that may not be only the machine.
-- **Returning phones and three times the peak are far worse than at 9f1b0cd0, and a regression is not excluded.** The older build did not run those phases here. With seed 701 some returning phone could not pay within 40 s. Repeat this on a quiet machine, with all phases for both builds, before any other speed work.
+- **Returning phones and three times the peak are far worse than at 9f1b0cd0, and a regression is not excluded.** The older build did not run those phases here. With seed 701 some returning phone could not pay within 40 s. [A quiet machine](#the-same-builds-on-a-quiet-machine) later excluded it.
 - A host was resident at 2.4 to 3.0 GB at the peak, as before.
+
+## The same builds on a quiet machine
+
+`tallyfield --slice --phases steady,storm,x3` ran on 7940fab8 and 5519feca in turns. No time was stolen, and no run had a violation. Each cell has seeds 701, 702 and 703.
+**There was no regression. The machine had been the cause,** and the newer build is the better in every phase.
+
+| Phase | Build | Answered, % | Within a second, % | p99 of all, ms | Of cold payments | Hosts' ms | Relays' kB |
+|---|---|---|---|---|---|---|---|
+| The peak | 7940fab8 | 100 in each | 100 in each | 196; 196; 207 | 249; 260; 262 | 2.02; 1.98; 2.03 | 9.2; 9.3; 9.3 |
+| | 5519feca | 100 in each | 100 in each | 196; 197; 199 | **214; 212; 219** | **1.62; 1.64; 1.69** | **8.2; 8.3; 8.0** |
+| Phones return | 7940fab8 | 99.63; 100; 100 | 99.2; 100; 100 | 698; 270; 254 | 712; 360; 339 | 3.2; 3.2; 3.1 | 75; 113; 92 |
+| | 5519feca | 100 in each | 100 in each | 243; 230; 246 | 266; 247; 265 | 2.7; 2.7; 2.8 | 87; 71; 78 |
+| Three times the peak | 7940fab8 | 90.1; 99.0; 97.6 | 80.9; 96.9; 92.1 | 5,000 in each | 5,298; 3,420; 4,970 | 1.26; 1.14; 1.16 | 9.5; 8.9; 9.4 |
+| | 5519feca | 99.99; 99.53; 99.93 | 99.5; **97.0; 98.7** | 517; 3,439; 1,957 | 1,467; 4,469; 2,752 | 1.02; 1.10; 1.02 | 7.9; 7.2; 7.7 |
+
+- A payment costs the hosts 18% less, and the ranges don't overlap. The median is 3 ms longer, which is about what [the beat](beat.md) should add.
+- A host at the peak is resident at **2.6 GB**, with 777 to 818 MB alive. That has not moved.
+- At three times the peak the busiest host used 1.65 to 1.78 of its two cores. Pages took 17 to 18% of that, and the engine 12 to 13%.
+- The two sets of runs show how little slack there is. A host that loses a twentieth to a fifth of its time misses targets that it meets by a factor of four on a quiet machine.
 
 ## What to speed up next
 
