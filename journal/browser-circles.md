@@ -34,6 +34,24 @@ The page's process, in MB of anonymous memory, 3 s after each device had joined,
 
 The aim for five was under 130. Collecting garbage four times as often, from the second device on, changed nothing.
 
+The process's mappings later showed why. Beside the program's 19 MB there were two more, with exactly the sizes of its code and data sections: what V8 had buffered while it compiled the stream. One run each:
+
+| The worker | 1 strand | 5 |
+|---|--:|--:|
+| Compiles the stream | 120 | 132 |
+| **Downloads the program, and then compiles it** | 101 | 113 |
+| The same, and detaches its buffer at once | 101 | 113 |
+
+I expected that to delay the start. These are the means of four runs of `web/check.sh budgets` each, in turn, on three cores of a machine whose load was about 90:
+
+| Build | First visit, s; MB | Later visit, s; MB |
+|---|---|---|
+| The wallet with one query, streaming | 7.9; 159 | 3.6; 159 |
+| [The private wallet](wallet.md#privacy-and-a-marketplace), streaming | 8.2; 161 | 4.0; 158 |
+| The same, downloading first | 8.4; 142 | 3.9; 120 |
+
+Runs of one build differ by up to 0.6 s. Three earlier pairs, while the machine was busier, had 9.2 against 9.5 s and 4.4 against 4.9, so a cost of a few tenths is not ruled out. The private wallet was slower than the earlier one in seven visits of eight, by 0.3 s on average.
+
 ## Left open
 
 - A device remembers a pool's later voters only in its own records, and each creation has a new device. So a browser trusts an old address as far as a new phone does.

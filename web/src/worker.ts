@@ -51,8 +51,15 @@ function fail(run: string, error: unknown) {
   report({ kind: 'failed', run, message: String(error), code: codes[(error as Error).name] })
 }
 
+/** Compiling it as it streams in is hardly quicker, and Chromium then keeps 19 MB more. See journal/browser-circles.md. */
+async function download() {
+  const response = await fetch(new URL('./strandline.wasm', import.meta.url))
+  if (!response.ok) throw new Error(`${response.url} could not be fetched: status ${response.status}`)
+  return response.arrayBuffer()
+}
+
 const go = new Go()
-const program = WebAssembly.instantiateStreaming(fetch(new URL('./strandline.wasm', import.meta.url)), go.importObject).then(({ instance }) => {
+const program = download().then(bytes => WebAssembly.instantiate(bytes, go.importObject)).then(({ instance }) => {
   void go.run(instance).then(() => new Error('the device has stopped, and the console says why'), (error: unknown) => error).then(crash)
 })
 program.catch(crash)
