@@ -109,6 +109,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Slow is not dead](liveness.md)
 - [The lead moves by comparison](slow-leaders.md)
 - [A host that is short of time](short-hosts.md)
+- [Counting elections](counting-elections.md)
 - [A woken phone's rejection](woken-rejections.md)
 - [Voters that sleep](voters-that-sleep.md)
 - [Idle strands, and waking them](idle-strands.md)

@@ -32,13 +32,13 @@ Each phase lasted 30 s, and each counts as tainted, since the peak never met the
 | A step's wait for the loop, ms | 63 | 29 | 19 | |
 | Relays sent, of 173 Mbit/s | 121 | 120 | 114 | |
 | Visits refused a second, for want of a host's credit | 3,170 | 1,931 | 2,082 | |
-| Changes of leader a second | 265 | 172 | 161 | |
+| Leaderships begun or reopened a second | 265 | 172 | 161 | |
 | Of the slowest 1%, and of all, those that met a collection, % | 83; 59 | 98; 59 | 97; 63 | |
 | The worst host's live heap, MB | **1,038** | **984** | 1,013 | 700 |
 
 - **Hosts ran out, and links did not.** The slice has it the other way round. A payment costs a host 4.7 ms here, and cost 3.4 on the slice before the last changes. Over 95% of the misses were refusals.
 - **Stolen time is not the whole cause.** Strands founded on hosts that lost nothing were answered 75 to 100%, though each has two other voters.
-- **The lead moves far too often:** once for every 10 to 15 payments. An [earlier build](payday.md#with-room-the-whole-peak) moved it 110 times a second at a quarter of the load. A collection on one core lasts about 7 s, and makes each host in turn the short one, so [relief](short-hosts.md) may be chasing collections. That is a guess: the causes of the moves were not counted, and no run was made without relief.
+- **The lead moves far too often:** once for every 10 to 15 payments. An [earlier build](payday.md#with-room-the-whole-peak) moved it 110 times a second at a quarter of the load. A collection on one core lasts about 7 s, and makes each host in turn the short one, so [relief](short-hosts.md) may be chasing collections. That is a guess: the causes of the moves were not counted, and no run was made without relief. **Later:** [the count included strands that were only opened again](counting-elections.md), so it doesn't show that the lead moved.
 - **At twice the peak it fell to about 1,000 answers a second,** from 2,400, by the ten-second counts. The devices' machines were 85% busy and up to 4 s late, so that measures the lab too. One of their syncs took 2 s, and the lab ended the run when a node would not close because its disk was not answering.
 - **Forming took 1,825 s, against 1,042 before,** with hosts that were seldom idle. It is not known whether the product or the machines are slower.
 - Of 255,300 reads before the load, 36 failed three times. Most failed tries were `catching_up`.
