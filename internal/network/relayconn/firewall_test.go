@@ -2,6 +2,7 @@ package relayconn
 
 import (
 	"context"
+	"net"
 	"net/netip"
 	"testing"
 	"time"
@@ -52,5 +53,27 @@ func TestARefusalByTCPDoesNotMakeAFirewallPassForAFullRelay(t *testing.T) {
 		if other.dialing != byTCP {
 			t.Errorf("byTCP = %v, and dialing = %v", byTCP, other.dialing)
 		}
+	}
+}
+
+func TestALateRefusalByUDPEndsTheDialThatItsLatenessCaused(t *testing.T) {
+	silent, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	var dial func(context.Context) func(time.Time)
+	s, now := newSet(), time.Now()
+	s.Serve, s.Go = func([]datagram.Packet) {}, func(job func(context.Context) func(time.Time)) { dial = job }
+	c := s.Conn(addressOf(1))
+	c.ips = []netip.AddrPort{netip.MustParseAddrPort(silent.Addr().String())}
+	for c.Check(now); !c.dialing; s.Tend(now) {
+		now = now.Add(100 * time.Millisecond)
+	}
+	refusal := hop.Refusal{Reason: hop.Busy, RetrySeconds: 1, Counter: c.counter}.Append(nil, c.hello.Conn)
+	prefix, _ := hop.ParsePrefix(refusal)
+	s.Receive(now, prefix, &datagram.Packet{Data: refusal}, nil)
+	if dial(t.Context())(now); c.dialing || c.fruitless > 0 {
+		t.Error("the dial went on until it failed")
 	}
 }
