@@ -255,9 +255,6 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 		c.fullReceived++
 	}
 	c.unmeasured++
-	if c.heardAt.IsZero() && p.Peer.Stream == nil { // only this device's own packet can have told the relay where it is
-		c.noteUDP(now)
-	}
 	if serial.Counter > c.highest {
 		c.highest, c.heardAt, c.confirmed, c.passWorks = serial.Counter, now, true, true
 		c.noteRoom()

@@ -36,8 +36,6 @@ type reach struct {
 	stream   *datagram.Stream
 	streamAt time.Time
 	dialing  bool
-	// hangUp, unless nil, ends a dial that was made for want of any answer by UDP.
-	hangUp context.CancelFunc
 	// byTCP says that the relay's last answer came that way.
 	byTCP bool
 	// Only the answer to a ping shows that a way works, since what others send may arrive where nothing can leave.
@@ -154,15 +152,7 @@ func (c *Conn) heardBy(now time.Time, from datagram.Endpoint) {
 		// A relay that works by UDP is heard at each keepalive. The network may have changed without notice.
 		c.set.udpBlocked = now.Sub(c.set.udpAt) > timing.RouteIdle
 	} else {
-		c.noteUDP(now)
-	}
-}
-
-// noteUDP follows a packet that the relay can only have sent in answer to one by UDP. If that was merely late, so were
-// a crowd's, and their handshakes would take the turns and the link that their payments need.
-func (c *Conn) noteUDP(now time.Time) {
-	if c.set.udpAt, c.set.udpBlocked = now, false; c.hangUp != nil && !now.Before(c.lossyUDP.until) {
-		c.hangUp()
+		c.set.udpAt, c.set.udpBlocked = now, false
 	}
 }
 
@@ -204,34 +194,26 @@ func (c *Conn) dialStream(trial []byte) {
 	}
 	c.dialing = true
 	c.dials++
-	wanted, hangUp := context.WithCancel(context.Background())
-	if trial == nil {
-		c.hangUp = hangUp
-	}
-	address, patience := c.Address(), task.Backoff(c.dials, timing.AwaitPeer, timing.Dial)
+	address, began, patience := c.Address(), time.Now(), task.Backoff(c.dials, timing.AwaitPeer, timing.Dial)
 	h, name, ips := c.host, c.name(), c.dialOrder()
 	s.Go(func(ctx context.Context) func(time.Time) {
 		dialing, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		defer context.AfterFunc(wanted, cancel)()
 		stream, err := s.dial(dialing, address, name, ips)
 		if err == nil && trial != nil {
 			err = tryStream(ctx, stream, trial)
 		}
 		return func(now time.Time) {
-			udpWorks := wanted.Err() != nil
-			hangUp()
-			if c.dialing, c.hangUp = false, nil; err != nil && !udpWorks {
+			if c.dialing = false; err != nil {
 				c.lossyUDP.until = time.Time{}
 				c.fruitless++
 				return
 			}
-			if c.dials = 0; err != nil {
-				return
-			}
+			c.dials = 0
 			if trial != nil {
 				c.lossyUDP.until = c.lossyUDP.notBefore
 			}
+			udpWorks := c.reachedAt.After(began) && !now.Before(c.lossyUDP.until)
 			at := stream.Endpoint().Addr
 			moved := slices.Contains(ips, at) && !slices.Contains(h.ips, at) // the old copy might answer for good
 			if !c.active || udpWorks || moved {

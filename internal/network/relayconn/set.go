@@ -195,8 +195,7 @@ func (s *Set) Receive(now time.Time, prefix hop.Prefix, p *datagram.Packet, hand
 	case prefix.Kind != hop.KindRefusal || !refused || refusal.Counter <= c.answeredTo || refusal.Counter > c.counter:
 	case prefix.Conn&testBit != 0:
 		if p.Peer.Stream == nil && refusal.Reason == hop.Busy { // so TCP would only add to the crowd
-			c.noteUDP(now)
-			c.unansweredSince = time.Time{}
+			s.udpAt, s.udpBlocked, c.unansweredSince = now, false, time.Time{}
 		}
 		c.refused(now, prefix.Version, refusal)
 	case c.stream != nil:
