@@ -6,7 +6,7 @@
 
 CI's `pulse` offers 120 payments a second to three relays of 1 Mbit/s, and then 20. One or two of the next 92 [sometimes missed](full-links.md#a-first-reply-no-longer-proves-udp).
 A patch that was not kept logged each phone's frames, waits and tries, and each turn at a relay. Runs shared four cores of a busy machine, two or three at a time.
-Four at a time starved the devices' process for up to 7 s. All twelve such runs but one missed 6% or more, before and after these changes, so they say nothing of them.
+Four at a time starved the devices' process for up to 7 s, and eleven such runs of twelve missed 6% or more. The eight with the first two changes below were far the worst, with 1 to 43% answered, but the machine was also at its busiest. That was not repeated in turns.
 
 ## The misses
 
@@ -19,7 +19,19 @@ Four at a time starved the devices' process for up to 7 s. All twelve such runs 
 We had expected the first two to be the whole cause. They only made payments slow: none of six runs without them missed. The third hid in the records, where a miss counts as 5 s however soon it came.
 One run each of the first two changes alone could not be told from the others.
 
-**What is left.** Phones that pay several times a second can still build a line of eight while their process stalls for 200 ms, and then refuse a payment or two after the crowd.
+## A first reply still doesn't prove UDP
+
+9b12b098 put that rule back, and 42b0e41d also ended a dial once the relay had answered by UDP. They were to stay if `pulse` passed 20 runs of 20. **It passed 19 of 21, so both went again.**
+
+| Three runs at a time, not in turns | Runs | Those that answered all 92 | The worst, % | TCP connections | The pulse's goodput, % | Recovered in, s |
+|---|--:|--:|--:|--:|--:|--:|
+| The first rule alone, with none of the changes above | 6 | 6 | 100 | 0 or 1 | 52 to 69 | 2.0 to 3.5 |
+| Both rules, and the changes | 21 | 18 | 94.6 | 0 to 36 | 41 to 69 | 0.8 to 4.1 |
+| The changes alone, as it is now | 6 | 6 | 100 | 4 to 22 | 55 to 65 | 0.8 to 3.3 |
+
+The two runs that failed missed one and two payments, with no TCP. They were not traced, but their misses came in under 5 s, which points to the phones' own refusals.
+In traced runs whose process stalled for 200 ms, phones that pay several times a second were still held to a small window by the crowd's delays, and refused all three tries in 1.2 s. That window is where to look next.
+**These runs don't show that the changes make misses rarer.** The machine was busier for the second row than for the first. The step's demands are as they were, and a crowd on starved cores can still outlast its load by 15 s.
 
 ## A stall passed for a round trip
 

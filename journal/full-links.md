@@ -111,4 +111,4 @@ One of the first had its data in memory. Two of them failed the step's check tha
 
 CI's pulse demands 99% answered afterwards, unless phones turned to TCP. With a0e69cc7's rule they hardly did, and one or two payments in 92 still missed, so the step failed in two runs of eight. The check could not be eased, and the misses were not traced in time. So the rule went.
 
-**That mends nothing, and probably costs something.** Four runs without it had 9 to 19 TCP connections, answered 98.9 to 100% afterwards, and 44 to 55% of the pulse was goodput. One beside them with the rule had none, 100% and 67%. Put it back once those misses are gone.
+**That mends nothing, and probably costs something.** Four runs without it had 9 to 19 TCP connections, answered 98.9 to 100% afterwards, and 44 to 55% of the pulse was goodput. One beside them with the rule had none, 100% and 67%. Put it back once those misses are gone. [They have since been traced](after-a-crowd.md), and not all mended.
