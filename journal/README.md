@@ -259,4 +259,5 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Named durations](durations.md)
 - [Closing the known losses by rule](closing-the-losses.md)
 - [A tree that shows the layers](layout.md)
+- [A thin face, a smaller engine, and a missed cap on size](shape.md)
 - [Going live with only the manual](newcomer.md)

@@ -41,7 +41,7 @@ func TestTheFloorIsTheOldestTransactionThatIsUnanswered(t *testing.T) {
 func TestOneSlowTransactionHoldsUpNoOther(t *testing.T) {
 	n := newNumbering()
 	slow, _ := numberOne(t, &n)
-	for {
+	for range protocol.MaxWindow {
 		id, m := numberOne(t, &n)
 		if id.Sequence-m.GetFloor() >= protocol.MaxWindow {
 			t.Fatalf("%d is past the leader's window, which starts at %d", id.Sequence, m.GetFloor())
@@ -56,6 +56,7 @@ func TestOneSlowTransactionHoldsUpNoOther(t *testing.T) {
 		}
 		return
 	}
+	t.Error("the others never began a new incarnation")
 }
 
 func TestTooManyUnansweredTransactionsAreRefusedUntilOneEnds(t *testing.T) {
