@@ -203,6 +203,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Where the time goes at full size](where-the-time-goes-at-full-size.md)
 - [Full size, after the rebuild](full-size-after-the-rebuild.md)
 - [All of Payday, after the rebuild](payday-after-the-rebuild.md)
+- [Both networks at full size, on the last builds](full-size-at-the-end.md)
 - [Busy is not away](busy-voters.md)
 - [Letters](letters.md)
 - [Relays admit whole visits](admission.md)
