@@ -6,7 +6,7 @@
 
 CI's `pulse` offers 120 payments a second to three relays of 1 Mbit/s, and then 20. One or two of the next 92 [sometimes missed](full-links.md#a-first-reply-no-longer-proves-udp).
 A patch that was not kept logged each phone's frames, waits and tries, and each turn at a relay. Runs shared four cores of a busy machine, two or three at a time.
-Four at a time starved the devices' process for up to 7 s, and eleven such runs of twelve missed 6% or more. The eight with the first two changes below were far the worst, with 1 to 43% answered, but the machine was also at its busiest. That was not repeated in turns.
+Four at a time starved the devices' process for up to 7 s, and eleven such runs of twelve missed 6% or more. The eight with the first two changes below were far the worst, with 1 to 43% answered, but the machine was also at its busiest. Side by side on starved cores, two runs of 5519feca answered 2 and 5%, and two with the changes 17 and 27%. So that collapse is older than they are, and is not mended.
 
 ## The misses
 
