@@ -114,6 +114,33 @@ Dropping it took 2.7 s in the first run, and clearing it 11 s more.
 
 The price is that payments to other tables may be up to 2 s slower for as long as a migration lasts on a leader that has turned slow. A leader that falls silent is replaced as ever.
 
+### After both
+
+One run of `strandlab sizes --megabytes 200,2000 --rounds 1 --watch 5s` at 2ef712f1, with the chores below, at 400 payments a second. All its processes shared three cores, with other probes until the ledger of 1 GB began. The audit found nothing. Its last line says `"met": false`, and a point read took 4.2 times as long as plain SQLite's.
+
+Each cell has the chore's time, the payments' p99, how many were refused, and the leader's peak. A refusal counts as 5 s.
+
+| Chore | 200 MB | 2 GB |
+|---|--:|--:|
+| `read-behind` | 1.5 s; 258 ms; 0; 176 MB | 2.1 s; 153 ms; 0; 201 MB |
+| `queued-photos` | 8.8 s; 195 ms; 0; 181 MB | 17 s; 5 s; 1,438; 208 MB |
+| `wide-update` | 3.9 s; 1.7 s; 0; **363 MB** | 13 s; 5 s; 1,327; **679 MB** |
+| `rebuild-table` | 5.5 s; 103 ms; 0; not known | 106 s; 5 s; 1,893; 297 MB |
+| `rebuild-ledger` | 14 s; 5 s; 4,152; not known | 162 s; 5 s; 62,992; 285 MB |
+| `drop-table` | 0.7 s; 62 ms; 0; 276 MB | 2.1 s; 524 ms; 0; 209 MB |
+| `restore` | 9.9 s; 361 ms; 0; 173 MB | 138 s; 5 s; 5,960; 224 MB |
+
+The lab gives a process's peak since its start, so the wide update's hides the next two. From then on the kernel's mark was reset by hand after each chore, and a peak includes what the chore before had yet to give back. The refusals at 2 GB beside other tables' work were not traced. The cores were overloaded, and `rebuild-table` had none on four.
+
+One table of 2 GB, of 7.4 million rows, on an only voter with ten payments a second, in one run:
+
+| | Commits after | Cleared after | The peak | The slowest payment |
+|---|--:|--:|--:|--:|
+| Rebuilt | 60 s | 73 s | 154 MB | 0.21 s |
+| Dropped | 2.7 s | 13 s | 145 MB | 0.15 s |
+
+A run of all the chores was stopped for want of time. In it, beside a compiler, `script` took 227 s at 200 MB. That was not traced either.
+
 ## What a second reader broke
 
 Each was found by reading, and has a test that failed. All three lie where a switch passes by something that an ordinary commit goes through.
