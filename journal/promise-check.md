@@ -559,7 +559,7 @@ At e26c1491, 17 scripts for earlier bugs, of field networks, reboots, laptops an
 In seed 610104 a device got SIGTERM during a surge, and the rig killed it 15 s later, which ended the run. It was still waiting for its requests, as [the manual](../docs/operations.md) says that it does for 15 s.
 Eight of them were answered after 13.6 s. One was still open, and the fault `large-write` ended in the same instant as the kill, so it was probably that write. Why those were so slow is not traced. A voter's disk was being cloned, a relay was capped, and the machine's load was at its highest.
 
-So the rig's 15 s for a whole stop leave nothing beyond the node's 15 s for its requests. **This is open, and neither was changed.** A shorter wait would have cut off those eight. A check that is as strict would time the requests' end and the exit after it apart.
+So the rig's 15 s for a whole stop leave nothing beyond the node's 15 s for its requests. **Neither was changed then,** and [the node has been since](#two-bugs). A shorter wait would have cut off those eight. A check that is as strict would time the requests' end and the exit after it apart.
 
 ### What that record doesn't check
 
@@ -596,3 +596,94 @@ No payment was doubled, no read was wrong or went back, and no migration was see
 - **B.** After a removal or deletion, a stale read of kept views gave `forbidden`, and asked for `read`. It should give `removed`.
 
 **Not judged there:** lost majorities, lost unsynced writes, bad disks and links, queued writes, live queries, quotas, leaks and browsers. No faults were planted to try that checker.
+
+## With the newer features in the rig
+
+A model that wrote none of the product listed the promises again, from the project's goals and the manual, and gave `strandlab faults` clients for those that its record lacked.
+It then made the two fixes below, so those are not independently checked.
+
+### The promises
+
+The last column counts the cases that were judged in all of [the runs](#runs-with-them).
+
+| Promise | Faults that aim at it | Checks, and cases |
+|---|---|---|
+| An acknowledged commit is durable, once, in one order that respects real time | All | `durable` 621,458; `at_most_once` 621,135; `real_time` 621,135 |
+| No credit is spent twice, and what a transaction saw held at its place | `stampede` | `no_overspend` 621,135; `serializable` 1,043,973; `provisional` 12,324 |
+| Refusals are final, and conflicts real | `surge` | `refusal_final` 270,342; `real_conflict` 55,653 |
+| A read sees one snapshot, which never goes back, and a fresh one every commit | All | `snapshot` 1,478,767; `stamp` 2,400,331; `monotonic` 913,369; `fresh_read` 472,754; `own_writes` 474,799 |
+| A queued write commits once, in order, or is rejected with a reason | `suspend`, `restored-disk` | `settled` 457,043; `outbox_order` 82,035; `forecast` 37,878 |
+| A removed device commits and gets nothing, and an invitation works once and expires | `guest`, `teller`, `expired-invitation` | `removed_writes` 101,333; `removed_reads` 7,216; `capability` 23,964; `single_use` 1,493 |
+| Without a majority, commits are refused and stale reads work | `no-majority` | `no_quorum` 617; `stale_works` 331,288 |
+| A running node answers. Devices find each other behind NAT and after a relay's death, and agree in the end | `relay-death`, `outlast` | `answered` 2,513,166; `converges` 13,546 |
+| A confined member is shown no other's row and no hidden table, and has none on its disk | `wallets` | `confined` 15,897 |
+| Its reads, live queries and kept views show its whole view at one position | `wallets` | `own_view` 13,425 |
+| That position never goes back, through a power cut too. Kept views work offline, and are no older than a fresh read | `wallets` | `monotonic`, `stale_works`, `fresh_read`, `own_writes` |
+| A live query misses no change. It shows one within 5 s, which with no copy is timed only in a calm | `wallets`, and the quiet strands | `live_query` 6,639 |
+| Kept views leave the disk at a removal or deletion | `wallets`, `paper-key`, `delete` | `removed_reads`, by a search of the files |
+| A phone that wakes only to pay, by a visit, keeps every promise | `wallets`, which logs the letters that its phone wrote | All the ledger's |
+| A photo commits whole with its row, and goes with it | `wallets` | `all_or_nothing` 39,747 |
+| A large migration runs once, whoever asks, and it or a large restore takes effect whole, at one position, among payments | `large-migration`, `large-restore` | The same |
+| One paper key returns a member to all its strands, once in each. The lost device then commits and gets nothing | `paper-key`; `lost-device` for an admin's key | `single_use`, `removed_writes`, `removed_reads` |
+| A deleted strand commits nothing more, gives every write a true verdict, leaves its hosts' files, and stays readable in copies | `delete` | `deletion` 30; `removed_writes`, `settled`, `refusal_final` |
+| A backup that was made under load brings a strand back, with nothing lost or doubled | `recover-from-backup` | `durable`, `at_most_once` |
+| After clean reboots a majority needs nobody, even if requests were stuck | `clean-reboots`, `stuck-reboots` | `converges`, `answered` |
+| A seal is spent once, though all its relays but one go back | `sealed-rollback`, `sealed-clone` | `durable`, `snapshot` |
+
+**The record still doesn't check** browsers, upgrades, a key's life, `guests backup`, photos' quotas, the loss of one grant, a confined device's restored disk, a relay that lies other than by going back, or anything at full size. They have only tests or scenarios of their own.
+The large table has 35 MB, so it takes the stages, but tries no limit. The side strands' nodes are killed, stopped, paused, cut off and lose power, one at a time. Their disks are never full or damaged.
+A deleted strand's last commits may be in no copy. The checker then takes them from the acknowledgements, and only reads can contradict those.
+
+### Does it catch anything?
+
+Each of 21 new forged records breaks one check and no other, in `TestEachFlawBreaksItsPromiseAndNoOther`. These bugs were also planted in the program, one at a time, through a build overlay:
+
+| Planted | Fault | Caught by |
+|---|---|---|
+| A confined member may select a table that it isn't granted | `wallets` | `confined`, 29 times |
+| Now and then a stale read uses the earlier kept views under the new position | `wallets` | `own_view`, 11 times |
+| A fresh read doesn't wait for the kept views | `wallets` | `monotonic`, 77 times |
+| A commit doesn't note whose rows it changed | `wallets` | `live_query` |
+| Kept files are never deleted | `delete` | `removed_reads` |
+| A host doesn't delete a strand's pages | `delete` | `deletion` |
+| A deleted strand rejects writes that had committed | `delete` | `refusal_final`, 3 times |
+| A paper key leaves the lost device in | `paper-key` | `removed_writes`, `removed_reads` |
+| A large migration flips one bit of one page | `large-migration` | `all_or_nothing`, 3 times |
+| A stopping node waits 15 s for its requests, as it did | `stuck-reboots` | `answered`; and `converges`, since neither voter had sealed |
+
+Two earlier plants passed unnoticed. By the code, neither had any effect: one widened a grant that is never looked up, and the other skipped one of two deletions of the kept files. The first and fifth rows replaced them.
+
+### Two bugs
+
+**The stop that took 15 s.** [Seed 610104's](#the-stop-that-took-15-s) was worse than slow. A node seals last, so one that is killed for being late leaves no seal, and a reboot then counts as a power cut. The last plant shows a strand stopping for that.
+A node now waits 5 s for its requests, by when one that finds no majority has been refused. The rig's 15 s are unchanged. The price is that a request which needed 5 to 15 s more now gets `overloaded` or `unknown_outcome`.
+Sealing beside the stuck request was not tried: a seal says that the disk has stopped changing.
+
+**A mended disk was accused twice.** In seed 710101, `sealed-clone` had a voter's clone leave its mark at a relay, which then died. A peer accused the original, which caught up and took a new seat. A second later it lost power.
+Its next run read the clone's mark at the relay that had come back, took that for a new rollback, and refused one stale read. With no majority in reach it would have gone on refusing.
+A mark from a run that is older than one which has already found the disk old now costs no stale read. It still costs the seat, as before, so that no rule of voting changed.
+The cause is inferred from the logs. `TestAMarkOfARollbackThatWasMendedCostsNoStaleRead` shows it in the witness alone, and it was not brought about again on real processes.
+
+### Runs with them
+
+Each seed ran once, on cores that other work shared, at load averages of up to 120 on 32.
+
+| Commit | Seed and flags | Minutes | Requests | Commits | Faults | Violations |
+|---|---|--:|--:|--:|--:|---|
+| d66806d6 | 710101, `--rate 600`, before the new faults | 30 | 830,326 | 260,337 | 642 | **1:** `stale_works`, the second accusation |
+| 4117df0c | 710111, `--relayed --profile broadband`, aimed at `wallets`, `paper-key` and `delete` | 10 | 148,705 | 55,038 | 8 | None |
+| 4117df0c | 710112, aimed at `wallets`, large changes and `stuck-reboots`, with dying relays and wrong clocks | 18 | 367,410 | 145,337 | 276 | None |
+| 4117df0c | 710113, aimed at `paper-key` and `delete` | 8 | 122,748 | 48,298 | 11 | None |
+| 9dd2f20c | 29031, the command below | 8 | 322,729 | 112,125 | 173 | None |
+
+The counts of faults leave out the failures of the side strands' own nodes. In 710101's ten failovers the median was 829 ms and the worst 861.
+
+While the new faults were being written, 13 short runs had one each, and some repeated a seed. Two failed, and both were put down to the rig, as [the changed tests](changed-tests.md#faults-for-the-newer-features) describe.
+One of those showed that a large restore never commits while the leader changes every 5 s, as the manual implies. An attempt can then end with "the strand kept changing", where the cause is probably that a new leader lacks its parts.
+CI has none of the six new faults, since a few dozen runs don't show them to be steady.
+
+This repeats the check in about eight minutes, as root, on five cores:
+
+```sh
+go build -o bin/ ./cmd/... && printf '%s\n' '--duration 6m' '--duration 3s --only '{large-restore,large-migration,wallets,paper-key,delete,stuck-reboots} | xargs -P3 -L1 bin/strandlab faults --seed $RANDOM --rate 400 --failovers 0
+```
