@@ -850,7 +850,7 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 
 | Change | Verdict |
 |---|---|
-| `TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesItsOwnCommit` was expected to fail, and asked the rule of placing about one message. That message can no longer arise, so it now plays the whole story on the real leader, and demands both refusals. The ledger's model keeps its 390 seeds, and has 240 more | PENDING |
+| `TestAnOldPhonesRepeatPaysOnceThoughARollbackHidesItsOwnCommit` was expected to fail, and asked the rule of placing about one message. That message can no longer arise, so it now plays the whole story on the real leader, and demands both refusals. The ledger's model keeps its 390 seeds, and has 240 more | Stricter. The earlier seeds draw as they did. Not listed: the plant `rollback-places-an-old-phone` now takes out the new rule too, and still demands a write that ran twice |
 
 ### Faults for the newer features
 
@@ -877,4 +877,5 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 
 | Change | Verdict |
 |---|---|
-| `TestAPhoneThatSleptThroughARecoveryIsToldOfTheDeletionAfterIt` was expected to fail, and wanted the phone told unasked. That would let a removed admin end the strand for it. With the same story, it now demands that the phone names the recovery, and is told of the deletion and has its write rejected once its user has opened the address | PENDING |
+| `TestAPhoneThatSleptThroughARecoveryIsToldOfTheDeletionAfterIt` was expected to fail, and wanted the phone told unasked. That would let a removed admin end the strand for it. With the same story, it now demands that the phone names the recovery, and is told of the deletion and has its write rejected once its user has opened the address | Sound. It asks less than the old test hoped for, but the manual has always had each member follow a recovery by hand. It adds demands on the message, the write's verdict and the status |
+| `TestAHostSignsNothingInAFalseStrandForVotersThatAreTrueOnes` was expected to fail, and asked only the rule. Its two cases are now played on nodes, by the two tests `TestAStrangerCannot…`, which are expected to fail | PENDING |

@@ -64,5 +64,26 @@ Such a host refuses the link, doesn't vote if it is given those voters anyway, a
 
 **The price.** A strand that has gone back in time can't use the hosts that it had left since, until it is recovered. Whoever knows a strand's id and a host's address can keep the strand off that host, by leaving a false one there. It could already do so by keeping one there.
 
-**Left open, by reading.** A host that has lost its disk has lost the record. The last voters before a recovery are not barred. They were at first, but an admin may choose their history after they have erased it, and `TestAHostThatOnlyTheLosingHistoryRemovedCanBeAddedAgain` then failed. Such a host has nothing left by which to check that choice. So a phone that has slept through a recovery, which most of its voters followed and later left, can still be misled.
-And a false strand could come first, to hosts that the true one moves to later. It would have to guess their council exactly, and have them forget that they had signed for it. A record that is made with each signature would close that.
+**Left open.** A host that has lost its disk has lost the record. The last voters before a recovery are not barred. They were at first, but an admin may choose their history after they have erased it, and `TestAHostThatOnlyTheLosingHistoryRemovedCanBeAddedAgain` then failed. Such a host has nothing left by which to check that choice. So a phone that has slept through a recovery, which most of its voters followed and later left, can still be misled.
+
+## What a false strand can do
+
+A second reader, a model, followed up the hosts that a strand has yet to move to. That had been thought to need an exact guess at their council, and only to mislead. **It needs no such guess, and the hosts erase the true strand.** On nodes in one process:
+
+1. A stranger founds a strand under the true one's id, and brings it to two hosts.
+2. As its leader, it asks them to endorse a next council of itself alone. A handover names the strand and the new council, and not the old one. So only the number must fit, and anyone can ask a voter for the present one.
+3. It recovers the false strand and deletes it. The hosts follow, erase it, and keep only the last council, which is of the new history. Without that recovery the first host refused the true strand, for being behind the false one.
+4. The true strand moves to those hosts, and commits.
+5. The stranger shows each device the handover, and its own signature on a deletion. Both hosts erased the strand. The founder and a phone kept their copies, but took it for deleted, and `recover` was refused.
+
+The last voters before a recovery need no step 3. With them, only a phone that had slept through the recovery was misled.
+
+| Option | Why not |
+|---|---|
+| Keep every history's number at a deletion too | It stops step 3 as it stands. But by reading, a false leader chooses the chain from which the record is made, and a host that still holds the false strand skips the check of the link |
+| Believe only handovers that add or remove one voter | The hosts can be had to sign each step |
+| Erase only what the host's own log says is deleted | A host that was off would keep the rows for good, and the stranger would still be taken for the strand's storage |
+| Have a handover sign the council before it, with that council's signatures, which nobody can know beforehand | Earlier releases need the present signature, and a device can't tell when to refuse that |
+| **Save the council's number before each endorsement, and never again take a seat below it, even as a learner** | The likeliest fix, and not built. It puts a write to disk into every change of voters, and a mistake in it would stop healthy strands. Nor does it help with the last voters before a recovery, or a host that has lost its disk |
+
+These were weighed on paper. The hole is the first [known issue](../docs/known-issues.md).

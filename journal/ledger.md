@@ -242,6 +242,22 @@ Listing every way in which an old phone's position can rise found three more of 
 
 The model has 120 more seeds, in which the strand goes back while old backlogs are half sent. With the rule taken out, it finds a write that ran twice 4 times (`rollback-hides-its-own-commit`). The rule also hid the two plants of backlogs, whose own commits it now prevents. So another 120 seeds have phones whose last commits level 3 made after a leap that is lost.
 
+### On the real programs
+
+A second reader, a model, ran phones of a54737ec against storage that was upgraded under them, with the least key life cut to 2 s in both programs. Each case ran once. No write ran twice, and every verdict on the payments that ran through the upgrade matched the rows.
+
+| Phone | In a strand that had dropped keys |
+|---|---|
+| With a copy, paying all through the upgrade of three hosts | All 610 committed |
+| Asleep through the rise, with a copy or without | The write that it queued as it woke was rejected. The next five committed |
+| With a backlog that repeats a dropped key | The repeat was `spent`, and the writes around it rejected. Its next write committed |
+| **With no copy, paying all through the upgrade** | **85 of 104 were refused: all from the rise until the run ended.** By reading, it asks for its outline after ten minutes |
+| Had read since the rise and queued nothing, and then the only voter's reboot leapt again | Its next two were refused, and the one after committed. The manual had said that one read was enough |
+
+In a strand that had dropped none, every payment of the first run committed.
+
+A verdict that named a later restore would have the phone with no copy ask at once. But it would also note that restore in the write, as proof that it came after it, so that was not tried.
+
 ## Costs
 
 On one core of a shared machine, three runs each.

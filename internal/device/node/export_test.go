@@ -2,10 +2,16 @@ package node
 
 import (
 	"context"
+	"errors"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
+	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -13,6 +19,32 @@ import (
 func (n *Node) CreateWith(ctx context.Context, name string, salt uint64) error {
 	_, err := n.create(ctx, roster.Founding{Name: name, Salt: salt, Relays: n.config.Relays}, pages.Empty{}, ids.Device{})
 	return err
+}
+
+// CreateFalsely founds a strand under another's id, with any number for its first council, as only a changed program does.
+func (n *Node) CreateFalsely(ctx context.Context, name string, id ids.Strand, number uint64) error {
+	d, first := n.device, council.New(0, number, n.device.Self)
+	f := roster.Founding{Strand: id, Name: name, Relays: n.config.Relays, Level: d.Level, Device: d.Self, Seat: ids.Nonce(), Consent: roster.SignConsent(d.Key, id), Now: d.Now()}
+	p, err := d.Disk.Pages(id)
+	if err != nil {
+		return err
+	}
+	genesis := func(s programs.System) error { return errors.Join(roster.Genesis(s, f), sequencer.CreateTables(s)) }
+	if err := (replica.Beginning{From: pages.Empty{}, Councils: []*wire.Council{first}, Seat: f.Seat, Change: genesis}).Install(ctx, d.Pool, p); err != nil {
+		return err
+	}
+	d.Witness.AwaitAlert()
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	_, err = n.add(d.Disk.NewBatch(), id, &wire.Membership{
+		Name: name, Relays: f.Relays, Council: first, Seat: f.Seat, SeatDisk: d.Witness.Disk(), SeatIncarnation: d.Witness.Incarnation(), VerifiedDisk: d.Witness.Disk(), JoinedAt: 1,
+	}, ids.Device{})
+	return err
+}
+
+// SignDeletion returns this device's word that it has applied a deletion as one of some voters.
+func (n *Node) SignDeletion(id ids.Strand, voters *wire.Council) *wire.Signature {
+	return council.SignDeletion(n.device.Key, id, []*wire.Council{voters}, nil, voters)
 }
 
 // OpenStrands counts those that are not folded.

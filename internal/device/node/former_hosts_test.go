@@ -2,12 +2,18 @@ package node_test
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/council"
 )
 
 // A removed founder makes a strand with the same id, and brings it to its first hosts, step for step. They are then the very
@@ -57,5 +63,129 @@ func TestFormerHostsDoNotSpeakForAFalseStrandWithItsID(t *testing.T) {
 		if time.Sleep(time.Minute); phone.strand().Deleted() {
 			c.Error("the phone believes that its strand has been deleted")
 		}
+	})
+}
+
+// endorsements has the hosts of a strand that this device leads sign a council as the next.
+func (d *device) endorsements(next *wire.Council, hosts ...*device) (signatures []*wire.Signature) {
+	var mu sync.Mutex
+	var usual *wire.Envelope
+	d.loseEnvelopes(func(from, _ ids.Device, e *wire.Envelope) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if from == d.id && e.GetPeer().GetStamp() != nil {
+			usual = e
+		}
+		signatures = append(signatures, e.GetPeer().GetEndorse().GetSignatures()...)
+		return false
+	})
+	d.mustExec("CREATE TABLE pad(n)")
+	mu.Lock()
+	usual.Body = &wire.Envelope_Peer{Peer: &wire.Peer{Stamp: usual.GetPeer().GetStamp(), Claims: usual.GetPeer().GetClaims(), Endorse: next}}
+	request := wire.Marshal(usual)
+	mu.Unlock()
+	for _, host := range hosts {
+		host.node.Receive(d.id, link.Urgent, request)
+	}
+	time.Sleep(time.Second)
+	d.net.SetFate(healthy)
+	mu.Lock()
+	defer mu.Unlock()
+	return signatures
+}
+
+func (d *device) bringTo(hosts ...*device) {
+	d.Helper()
+	for _, host := range hosts {
+		d.must(d.node.Enlist(d.Context(), host.node.HostAddress(), d.hostLink(), 0))
+		time.Sleep(time.Minute)
+	}
+	d.awaitVoters(1+len(hosts), append(hosts, d)...)
+}
+
+// claimDeletion shows some devices a handover to this one alone, and its word that it has then applied a deletion.
+func (d *device) claimDeletion(id ids.Strand, handover *wire.Council, to ...*device) {
+	claim := &wire.Standing{Councils: []*wire.Council{handover}, Deletion: new(wire.Deletion).With(d.node.SignDeletion(id, handover))}
+	for _, other := range to {
+		other.node.Receive(d.id, link.Urgent, wire.Marshal(&wire.Envelope{Strand: id[:], Body: &wire.Envelope_Standing{Standing: claim}}))
+	}
+	time.Sleep(time.Minute)
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there.
+// A stranger knows a strand's id, and has the addresses of two hosts that it will move to.
+func TestAStrangerCannotEndAStrandByWhatItsHostsSignedBeforeItCame(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		founder, phone, stranger := c.devices[0], c.devices[1], c.newDevice()
+		id, hosts := founder.strand().ID(), []*device{c.newHost(node.HostQuota{}), c.newHost(node.HostQuota{})}
+		holdNothing := func() bool { return !slices.ContainsFunc(hosts, (*device).holdsStrand) }
+		c.must(stranger.node.CreateFalsely(c.Context(), "s", id, 0))
+		stranger.bringTo(hosts...)
+		handover := council.New(0, 3, stranger.id)
+		handover.Signatures = stranger.endorsements(handover, hosts...)
+
+		// A host keeps only the last council of a deleted strand, so a recovery has it forget the one in which it has signed.
+		hosts[0].stop()
+		hosts[1].stop()
+		stranger.mustRecover(hosts...)
+		recovered := stranger.hostLink()
+		c.must(stranger.strand().Delete(c.Context()))
+		for _, host := range hosts {
+			host.start()
+			_ = stranger.node.Enlist(c.Context(), host.node.HostAddress(), recovered, 0) // it follows, and hears of the deletion
+		}
+		c.eventually("the hosts give the false strand up", holdNothing)
+		c.isolate(stranger)
+
+		founder.bringTo(hosts...)
+		phone.mustExec(increment)
+		c.converge(1, founder, phone, hosts[0], hosts[1])
+		stranger.claimDeletion(id, handover, founder, phone, hosts[0], hosts[1])
+		if !holdNothing() || !founder.strand().Deleted() || !phone.strand().Deleted() {
+			c.Fatal(faultIsGone)
+		}
+		if _, err := founder.strand().Recover(c.Context(), idsOf(hosts...)...); !errors.Is(err, failure.Removed) {
+			c.Error("a recovery gives", err)
+		}
+		founder.wantCount(strand.Stale, 1)
+		phone.wantCount(strand.Stale, 1)
+	})
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there.
+func TestAStrangerCannotMisleadASleeperByTheLastHostsBeforeARecovery(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		founder, sleeper := c.devices[0], c.devices[1]
+		id, hosts := founder.strand().ID(), []*device{c.newHost(node.HostQuota{}), c.newHost(node.HostQuota{})}
+		founder.bringTo(hosts...)
+		sleeper.mustExec(increment)
+		c.converge(1, founder, sleeper)
+		time.Sleep(time.Minute)
+		for _, d := range append(hosts, sleeper) {
+			d.stop()
+		}
+		founder.mustRecover(hosts...)
+		c.join("write,storage") // a host keeps its copy beside an only voter
+		strangers := []*device{c.newDevice(), c.newDevice()}
+		handover := council.New(0, 3, strangers[0].id)
+		for i, host := range hosts {
+			host.start()
+			c.must(founder.node.Enlist(c.Context(), host.node.HostAddress(), founder.hostLink(), 0))
+			time.Sleep(time.Minute)
+			founder.remove(host)
+			c.eventually("the host gives the strand up", func() bool { return !host.holdsStrand() })
+			c.must(strangers[i].node.CreateFalsely(c.Context(), "s", id, 1))
+			strangers[i].bringTo(host)
+			handover.Signatures = append(handover.Signatures, strangers[i].endorsements(council.New(0, 3, strangers[0].id), host)...)
+		}
+
+		c.isolate(sleeper)
+		sleeper.start()
+		sleeper.wantCount(strand.Stale, 1)
+		strangers[0].claimDeletion(id, handover, founder, sleeper)
+		if !sleeper.strand().Deleted() {
+			c.Error(faultIsGone)
+		}
+		founder.mustExec(increment)
 	})
 }

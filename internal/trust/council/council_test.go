@@ -125,14 +125,3 @@ func TestOnlyAMajorityOfTheLastVotersProvesADeletion(t *testing.T) {
 		}
 	}
 }
-
-// This test is expected to fail: it passes only for as long as the fault is there.
-func TestAHostSignsNothingInAFalseStrandForVotersThatAreTrueOnes(t *testing.T) {
-	strand, voters := ids.Strand{1}, council.New(0, 5, device(1), device(2), device(3))
-	recovery := council.NewRecovery(key(9), strand, voters, voters, council.Point{}, time.Time{})
-	for name, outlived := range map[string]council.Outlived{"that it has yet to join": nil, "that a recovery has replaced": council.Outlived{}.With(voters, recovery)} {
-		if outlived.Bars(device(2), voters) {
-			t.Errorf("for voters %s, the fault is gone: have this test demand that, and take the fault out of the manual", name)
-		}
-	}
-}
