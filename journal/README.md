@@ -9,6 +9,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 
 | Question | Entry |
 |---|---|
+| Is one strand any slower than it was? | [Against the last release](against-the-last-release.md) |
 | Why does the leader run each transaction again? | [The commit rule](commit-rule.md) |
 | Why does the log carry pages, and not SQL? | [What a log entry carries](replication-payload.md) |
 | How does a write commit exactly once? | [Verdicts](exactly-once.md), [final refusals](final-refusals.md) and [keys](one-request-one-program.md) |
