@@ -7,12 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/ration"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/lab/bubble"
@@ -250,5 +252,27 @@ func TestATransactionThatWasGivenRowIDsInAdvanceGoesOnAfterGivingWay(t *testing.
 			}
 			crowdOut(t, s, behind.committed)
 		}
+	})
+}
+
+func TestAnOverhaulOutlastsAReadThatHasBorrowedItsMemory(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newStrand(t, `CREATE TABLE t(v)`)
+		s.pool.FitMemory(128 << 20)
+		own, read := s.pool.Memory().Claim(ration.Write, ration.Owner{}), s.pool.Memory().Claim(ration.Read, ration.Owner{Member: "bob"})
+		must(t, own.Grow(t.Context(), 30<<20, 0))
+		must(t, read.Grow(t.Context(), 36<<20, ration.Patience))
+		go func() {
+			defer read.Release()
+			for !read.Outstays() && task.Sleep(t.Context(), time.Second) {
+				continue
+			}
+		}()
+		o := s.writer.BeginOverhaul(dbfile.TempSpace{Dir: t.TempDir()})
+		defer o.Close()
+		defer o.End()
+		o.Ready(false)
+		program := script(t, `CREATE TABLE u AS SELECT length(min(randomblob(15000000)`+strings.Repeat(`, randomblob(15000000)`, 4)+`)) AS v`)
+		must(t, o.Run(t.Context(), s.head.clone(), admin, program, Budget{Claim: own}).Err)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ration"
 	"github.com/strandline/strandline/internal/disk/dbfile"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/sql/caps"
@@ -89,7 +90,8 @@ func (o *Overhaul) Run(ctx context.Context, snapshot pages.Source, env programs.
 		o.spill, o.move = o.tmp.NewSpill("the migration", o.base, o.base.count), move{}
 		o.prepared.Store(0)
 		err = o.inDraft(o.base, func(c *conn) error {
-			c.meter, c.recording = meter{claim: b.Claim}, o.recorded
+			// Unlike a trial, it is too long to start again, so it waits for whoever has borrowed its memory.
+			c.meter, c.recording = meter{claim: b.Claim, patience: ration.Patience}, o.recorded
 			out = c.runProgram(ctx, env, program, false, b, known)
 			if c.complete(&out); !out.Wrote {
 				return nil
