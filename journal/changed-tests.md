@@ -844,8 +844,15 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 
 | Change | Verdict |
 |---|---|
-| `TestTheLeaderJudgesTheRestoresOfEveryRelease` became `TestTheLeaderJudgesARestoreByItsFilesOrigin`. Its eight cases of programs from levels 1 to 3 went, since level 4's form refuses those before they are read. It gained two cases, and checks that each origin arrives whole. It injects no fault | PENDING |
-| `TestAnEarlierReleasesRestoreIsRefusedOnlyAfterARecovery` and `TestAnEarlierReleasesRestoreIsRefusedAfterAChoice` became `TestARestoreOfAFileWithNoMarkIsRefused…`. Their program lost a step that only level 2 sent, and the first looks for "has been recovered" in the refusal, in place of "upgrade it" | PENDING |
+| `TestTheLeaderJudgesTheRestoresOfEveryRelease` became `TestTheLeaderJudgesARestoreByItsFilesOrigin`. Its eight cases of programs from levels 1 to 3 went, since level 4's form refuses those before they are read. It gained two cases, and checks that each origin arrives whole. It injects no fault | As strict for what can still arrive. All seven cases of level 4 remain. As real processes, a54737ec's restore and undo each got `upgrade_required` from this release, and this release's from it |
+| `TestAnEarlierReleasesRestoreIsRefusedOnlyAfterARecovery` and `TestAnEarlierReleasesRestoreIsRefusedAfterAChoice` became `TestARestoreOfAFileWithNoMarkIsRefused…`. Their program lost a step that only level 2 sent, and the first looks for "has been recovered" in the refusal, in place of "upgrade it" | As strict. The same stories demand the same code and count, and the words now name the cause |
+
+### Tests that moved out of the engine
+
+| Change | Verdict |
+|---|---|
+| 238ec3c4 moved the tests of restores, undos and files to their new packages, and gave `restore` a harness of its own. None injects a fault | As strict. No test's name is gone, and the demands are the same. The fuzzing of an undo's program became `FuzzProgram`. Two tests of keys now ask for a patch outright, where they faked a large strand. The engine's tests still reach it that way |
+
 ### An old phone's own commit
 
 | Change | Verdict |
@@ -856,17 +863,17 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 
 | Change | Verdict |
 |---|---|
-| The first draft of `large-restore` failed `converges` on seed 1. It changed the leader 19 times in 90 s and demanded a commit meanwhile, though the manual says that each change starts the work over. It also gave up on each attempt after 30 s, where the guarantees allow more. Faults now start for 18 s around each large restore or migration, and an attempt has 150 s. Its readers sample the table meanwhile, and read all of it afterwards | PENDING |
-| The first draft of `delete` failed `settled` on seed 1, for repeats that were told "the transaction committed at position 79, but its results can't be given again", as the guarantees allow. For a deleted strand the checker now takes that as a verdict, which the ledger must bear out | PENDING |
-| `restore` shares its rounds with `large-restore`, with the same limits as before. CI's step `faults` skips the six new faults, and so draws the same ones as before | PENDING |
+| The first draft of `large-restore` failed `converges` on seed 1. It changed the leader 19 times in 90 s and demanded a commit meanwhile, though the manual says that each change starts the work over. It also gave up on each attempt after 30 s, where the guarantees allow more. Faults now start for 18 s around each large restore or migration, and an attempt has 150 s. Its readers sample the table meanwhile, and read all of it afterwards | **Looser than its draft, and justified.** The guarantees promise no large change an end while leaders keep changing, and 150 s is within what they allow one. No earlier test lost anything. But the end of a slow one may now meet no fault |
+| The first draft of `delete` failed `settled` on seed 1, for repeats that were told "the transaction committed at position 79, but its results can't be given again", as the guarantees allow. For a deleted strand the checker now takes that as a verdict, which the ledger must bear out | Sound. The guarantees allow that answer, and its position is judged like any verdict's. But beyond the members' longest copy the ledger is made of the answers themselves, so there it bears out only that they agree |
+| `restore` shares its rounds with `large-restore`, with the same limits as before. CI's step `faults` skips the six new faults, and so draws the same ones as before | As strict. It has three rounds, 30 s for an attempt and faults throughout, as before |
 ### Known issues of memory and of hung disks
 
 | Change | Verdict |
 |---|---|
-| `TestLargeWorkOfTwoStrandsRunsTogetherIfBothFit` was expected to fail, and now demands the memory. Its read waits with the 10 s of patience that a real one has, on the virtual clock, where it had none, since a loan begins only after 2 s | PENDING |
-| `TestAReplyToASlowPhoneHoldsUpNoOtherMembersRead` was expected to fail, and now demands the same read | PENDING |
-| `TestLookingUpAStrandInGoEndsOnADiskThatHangsForReads` was expected to fail. It now demands that `StrandContext` and `StrandsContext` end by a deadline while the disk hangs. `Node.Strand` has none, and still waits. `TestEveryCallEndsByItsDeadlineWhateverTheDiskDoes` calls both too | PENDING |
-| The script `operator/read-only-start-fails-if-its-port-is-taken` passed, and is replaced by `TestANodeStartsThoughItCannotReplaceItsTokenAndDoesSoLater`, in which a folder stands in the token's way | PENDING |
+| `TestLargeWorkOfTwoStrandsRunsTogetherIfBothFit` was expected to fail, and now demands the memory. Its read waits with the 10 s of patience that a real one has, on the virtual clock, where it had none, since a loan begins only after 2 s | Stricter. The sizes are the same and the first claim never ends, so only a loan passes it |
+| `TestAReplyToASlowPhoneHoldsUpNoOtherMembersRead` was expected to fail, and now demands the same read | Stricter. Only the demand changed |
+| `TestLookingUpAStrandInGoEndsOnADiskThatHangsForReads` was expected to fail. It now demands that `StrandContext` and `StrandsContext` end by a deadline while the disk hangs. `Node.Strand` has none, and still waits. `TestEveryCallEndsByItsDeadlineWhateverTheDiskDoes` calls both too | Stricter for the new calls. **Nothing now tests `Node.Strand`'s wait,** which remains, and which its comment states |
+| The script `operator/read-only-start-fails-if-its-port-is-taken` passed, and is replaced by `TestANodeStartsThoughItCannotReplaceItsTokenAndDoesSoLater`, in which a folder stands in the token's way | Stricter on the token, but no read-only disk is mounted. The old script, run once more, saw a start |
 
 ### After a crowd
 

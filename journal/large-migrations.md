@@ -151,6 +151,22 @@ Each was found by reading, and has a test that failed. All three lie where a swi
 
 Nothing else gave way in 1,235 random migrations on 300 random schemas, among random writes and crashes, against plain SQLite in the order of the positions (`TestOverhaulsAmongOtherWritesMatchPlainSQLite`, with `-overhauls 300`). That test also looks for deleted text in the pages. On real processes, with a table of 48 MB, phones of a54737ec paid and followed while the leader was killed in writing and in clearing, and no payment was lost.
 
+### A sick leader
+
+The consensus tests' fleet paid 50 times a second for 90 s, while one leader sickened. Each figure is one run, on the virtual clock, and the waits are of the later half.
+
+| The leader's link | With no migration, it leaves after | During one | Then the slowest 1% wait |
+|---|--:|--:|--:|
+| Adds 0.3 s each way | 2 s | It stays | 0.66 s |
+| Adds 1 s | 2.1 s | It stays | 2.1 s |
+| Adds 1.5 s | 2.1 s | 8.8 s | 0.06 s |
+| Loses half of all packets | 14 s | It stays | 4.3 s |
+| Loses three quarters | 6.4 s | 3.1 s | 0.06 s |
+
+So the price of 2 s holds for delay, but not for the tail under loss. That is a known issue. A disk's time counts half, so syncs of 3 s kept the lead, and syncs of 6 s lost it.
+
+Taking back added columns gave the right rows beside search indexes, checks, statistics, broken views and new foreign keys. A column that hides the row id is safe only because that table is sent whole, which a test pins.
+
 ## What is left
 
 - Writes to the rebuilt table itself wait for all of it. Carrying them over needs to know how a new row follows from an old one, which SQL in general doesn't say.

@@ -64,3 +64,10 @@ Only the last was built. A holder that more than doubles waits for the borrower,
 
 A reply can't be evicted, since the network can't take a message back. While one held more than is shared, all its strand's other large results waited. Making only its own member wait would let each of sixty hold as much.
 So the largest debt of any other member is left out of the count, as long as all the replies fit in the unshared part. One slow phone holds up nobody else, and two still do.
+
+## What a second reader of the loans broke
+
+**A later read could end a large migration.** A write's claim never waits, so it never recalled a loan: it was refused as soon as it outgrew what the borrower had left. A trial then starts again, but an overhaul ended with `overloaded`, however long it had run.
+It runs beside the sequencer, so it now waits up to 10 s, as a read does, and that stops a borrower that is reading (`TestAnOverhaulOutlastsAReadThatHasBorrowedItsMemory`). A borrower that is a write, and runs for longer than that, can still end it.
+
+Reading found no deadlock: the holder and the borrower never both wait, and every wait but a live query's ends within two minutes.

@@ -85,3 +85,12 @@ That makes 0.24 in 1,000 lines, which is still far from Pebble's 13. None has fo
 One was first put where a test forges a first letter on purpose, and moved to the repeat, which is where the rule could be broken by mistake.
 
 Each of the 14 new tests was seen to fail with a bug planted in its package. Nothing was planted for the assertions.
+
+## What a second reader broke
+
+Nothing.
+
+- **The 23 assertions** were traced to every caller and every writer of what they read. None depends on a peer, a clock or a disk. The nearest is that of forgettings: a standing order acts only once the clock has passed the last one, and a strand below level 4 has none. None fired in `strandlab faults` with `large-migration`, `large-restore` or `wallets`, once each.
+- **a54737ec's restores and undos** were tried as real processes. Between the two releases each gets `upgrade_required`, either way. One left in doubt is stored with no program, so after the upgrade it was settled as rejected, and had not run. A log holds pages and footprints, never programs: an old undo was undone, and a restore went back across an old restore.
+- **The public API** still has all 653 of a54737ec's exported names and fields, with the same signatures and tags.
+- **A pause of 3.8 s in an upgrade,** with 6 `no_quorum`, was put down to `--from b063cec2`. Three runs from that on a busy machine paused for at most 0.83 s, with none, and three of 5519feca for at most 0.23 s. The same figures are in a run from before this work, with `--from 81810f18`, whose wire differs from today's.
