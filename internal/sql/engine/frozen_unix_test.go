@@ -11,6 +11,7 @@ import (
 
 // Linux draws random bytes in code of its own, inside the process, where a fault is fatal.
 func TestMemoryThatIsFrozenDuringARandomDrawOnlyPanics(t *testing.T) {
+	newStrand(t, `CREATE TABLE t(v)`) // the process lists its first connection's functions once, and this one has no extensions
 	db, err := sqlite3.Open(":memory:")
 	must(t, err)
 	defer db.Close()
