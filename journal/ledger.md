@@ -251,7 +251,7 @@ A second reader, a model, ran phones of a54737ec against storage that was upgrad
 | With a copy, paying all through the upgrade of three hosts | All 610 committed |
 | Asleep through the rise, with a copy or without | The write that it queued as it woke was rejected. The next five committed |
 | With a backlog that repeats a dropped key | The repeat was `spent`, and the writes around it rejected. Its next write committed |
-| **With no copy, paying all through the upgrade** | **85 of 104 were refused: all from the rise until the run ended.** By reading, it asks for its outline after ten minutes |
+| **With no copy, paying all through the upgrade** | **85 of 104 were refused: all from the rise until the run ended.** In a longer run, two such phones committed again after ten minutes, when they asked for their outlines, and a third within a second |
 | Had read since the rise and queued nothing, and then the only voter's reboot leapt again | Its next two were refused, and the one after committed. The manual had said that one read was enough |
 
 In a strand that had dropped none, every payment of the first run committed.
