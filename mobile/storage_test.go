@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/network/datagram/porttest"
 	"github.com/strandline/strandline/mobile"
 )
 
@@ -41,8 +42,8 @@ func TestAStoringPhoneVouchesForItsDiskOnlyIfItsAppSaysSo(t *testing.T) {
 	for _, proof := range []string{"none", "trust", "a seal"} {
 		t.Run(proof, func(t *testing.T) {
 			t.Setenv("RUNTIME_DIRECTORY", filepath.Join(t.TempDir(), "none")) // a phone has no memory that outlasts an app
-			relayDir := t.TempDir()
-			relay := must(strandline.StartRelay(strandline.RelayConfig{Dir: relayDir, Listen: "127.0.0.1:0"}))
+			relayConfig := strandline.RelayConfig{Dir: t.TempDir(), Listen: porttest.Address(t)}
+			relay := must(strandline.StartRelay(relayConfig))
 			t.Cleanup(func() { _ = relay.Close() })
 			config := &mobile.Config{Dir: t.TempDir(), Relays: relay.Address(), RelayedOnly: true, TrustDisk: proof == "trust"}
 			phone := must(mobile.Open(config))
@@ -61,9 +62,8 @@ func TestAStoringPhoneVouchesForItsDiskOnlyIfItsAppSaysSo(t *testing.T) {
 				check(phone.Close())
 			} else {
 				time.Sleep(2 * time.Second) // for its mark, since it will leave no last one
-				listen, _, _ := strings.Cut(relay.Address(), "/")
 				check(errors.Join(relay.Close(), phone.Close()))
-				relay = must(strandline.StartRelay(strandline.RelayConfig{Dir: relayDir, Listen: listen}))
+				relay = must(strandline.StartRelay(relayConfig))
 			}
 
 			phone = must(mobile.Open(config))

@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/strandline/strandline/internal/network/datagram/porttest"
 )
 
 // asProgram makes the test binary act as strandlab, as its parts expect when it runs itself again.
@@ -67,30 +68,10 @@ func TestWrongUsageIsExplained(t *testing.T) {
 	}
 }
 
-// freePorts returns the first of two neighbours, below the ports that outgoing connections and dev networks take.
-// A socket on the third holds them until the test ends, against the tests of other processes.
-func freePorts(t *testing.T) int {
-	free := func(port int) bool {
-		l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
-		return err == nil && l.Close() == nil
-	}
-	for port := 9100 + os.Getpid()%200*3; port < 10000; port += 3 {
-		claim, err := net.ListenPacket("udp", fmt.Sprint("127.0.0.1:", port+2))
-		if err != nil {
-			continue
-		}
-		if t.Cleanup(func() { _ = claim.Close() }); free(port) && free(port+1) {
-			return port
-		}
-	}
-	t.Fatal("no free ports")
-	return 0
-}
-
 func TestTallyfieldSpreadsOverMachinesAndKeepsItsNetwork(t *testing.T) {
 	// Two names for this machine stand for two machines.
 	line := fmt.Sprint("tallyfield --scale 0.0004 --phase 2s --rest 1s --warmup 1s --phones 4 --phone-strands 1 --behind-mb 1 --queued 5 --data ", t.TempDir(),
-		" --relays 1 --relay-machines 127.0.0.1 --storage-machines localhost --device-machines 127.0.0.1,localhost --port ", freePorts(t))
+		" --relays 1 --relay-machines 127.0.0.1 --storage-machines localhost --device-machines 127.0.0.1,localhost --port ", porttest.Pair(t))
 	for i, phases := range []string{"x2,storm", "herd,server-death"} {
 		var machines errgroup.Group
 		for _, self := range []string{"127.0.0.1", "localhost"} {

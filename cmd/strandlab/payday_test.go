@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"github.com/strandline/strandline/internal/lab/crowd"
+	"github.com/strandline/strandline/internal/network/datagram/porttest"
 )
 
 func TestPaydayHasItsShape(t *testing.T) {
@@ -90,7 +91,7 @@ func TestASliceSaysWhereItsTimeWent(t *testing.T) {
 
 func TestPaydayKeepsItsLightDevicesForAnotherRun(t *testing.T) {
 	line := fmt.Sprint("payday --scale 0.00012 --market-size 10 --load 100 --relays 1 --profile loopback --phases steady,x4 --rest 1s --phase 2s --warmup 1s --linger 10ms",
-		" --relay-cores 0 --server-cores 0 --data ", t.TempDir(), " --port ", freePorts(t))
+		" --relay-cores 0 --server-cores 0 --data ", t.TempDir(), " --port ", porttest.Pair(t))
 	for range 2 {
 		status, stdout, stderr := strandlab(t, line)
 		var r paydayResult

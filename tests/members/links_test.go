@@ -1,12 +1,11 @@
 package members_test
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"runtime"
 	"testing"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/network/datagram/porttest"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
@@ -25,8 +24,7 @@ func TestALinkMadeWithNoRelayInReachOutlastsTheFoundersRestart(t *testing.T) {
 		t.Skip("the system doesn't name its boots")
 	}
 	t.Parallel()
-	// The port is below those that the system hands out, so that no other socket is given it while the relay is off.
-	relayConfig := strandline.RelayConfig{Dir: t.TempDir(), Listen: fmt.Sprint("127.0.0.1:", 6400+rand.N(1500))}
+	relayConfig := strandline.RelayConfig{Dir: t.TempDir(), Listen: porttest.Address(t)}
 	relay := must(strandline.StartRelay(relayConfig))
 	must(0, relay.Close())
 	config := strandline.Config{Dir: t.TempDir(), Relays: []string{relay.Address()}, Listen: "127.0.0.1:0"}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/network/datagram/porttest"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 
@@ -58,11 +59,10 @@ func TestTheNodesRelayLeadsToAStrandThatMovedWhileItSlept(t *testing.T) {
 
 func TestAVoterListsARelaysNewPass(t *testing.T) {
 	n := testkit.NewNetwork(t)
-	config := strandline.RelayConfig{Dir: t.TempDir(), Listen: "127.0.0.1:0"}
+	config := strandline.RelayConfig{Dir: t.TempDir(), Listen: porttest.Address(t)}
 	relay := must(strandline.StartRelay(config))
 	must(n.Root.AddRelay(n.Ctx, relay.Address()+"/3"))
 	must(n.Root.RemoveRelay(n.Ctx, n.Relay.Address()))
-	config.Listen, _, _ = strings.Cut(relay.Address(), "/")
 	relay.Close()
 	n.Is(os.Remove(filepath.Join(config.Dir, "relay.pass")), nil)
 	relay = must(strandline.StartRelay(config))

@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/device/light"
 	"github.com/strandline/strandline/internal/disk/kv"
+	"github.com/strandline/strandline/internal/network/datagram/porttest"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/mesh"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -78,7 +79,7 @@ func startWorld(t *testing.T) *world {
 func (w *world) startRelay() *strandline.Relay { return w.startRelayIn(w.TempDir()) }
 
 func (w *world) startRelayIn(dir string) *strandline.Relay {
-	relay := must(strandline.StartRelay(strandline.RelayConfig{Dir: dir, Listen: "127.0.0.1:0"}))
+	relay := must(strandline.StartRelay(strandline.RelayConfig{Dir: dir, Listen: porttest.Address(w.T)}))
 	w.Cleanup(func() { relay.Close() })
 	return relay
 }

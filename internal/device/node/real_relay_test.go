@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/network/datagram/porttest"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/mesh"
 	"github.com/strandline/strandline/internal/network/relay"
@@ -19,12 +20,11 @@ import (
 func runOnRealRelay(t *testing.T, test func(d *device, restartRelay func())) {
 	t.Helper()
 	t.Parallel()
-	c, config := &cluster{T: t}, relay.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0"}
+	c, config := &cluster{T: t}, relay.Config{Dir: t.TempDir(), Listen: porttest.Address(t)}
 	server, err := relay.Start(config)
 	c.must(err)
 	address, err := relayaddr.ParseAddress(server.Address())
 	c.must(err)
-	config.Listen = address.HostPort
 	d := &device{cluster: c, name: "d0", fs: vfs.NewCrashableMem(), adapt: func(config *node.Config) {
 		config.Relays = []string{address.String()}
 		config.Connect = func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
