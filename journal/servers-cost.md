@@ -105,7 +105,7 @@ That is 5% of a payment, and the best would save 3%. None was kept. Larger block
 
 ## Where it ended
 
-01a2edf against a473afb, which also has that round's changes to the feed and the network. Every audit was clean.
+01a2edf against a473afb, which also has that time's changes to the feed and the network. Every audit was clean.
 
 | Servers' ms for a payment | Seeds | Before | After |
 |---|---|---|---|

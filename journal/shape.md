@@ -1,7 +1,7 @@
 # A thin face, a smaller engine, and a missed cap on size
 
 A review of a54737ec found 140,000 lines of Go, a public package that held logic, an engine that also handled files, and almost no assertions.
-The aim was to mend those, and to stay under 148,000 lines with this round's features, by deleting and not by squeezing.
+The aim was to mend those, and to stay under 148,000 lines with this release's features, by deleting and not by squeezing.
 
 **The cap is missed by over 17,000 lines, and this work added 546.** It began at 164,399. Counts leave out tests, the lab and generated code.
 
@@ -17,7 +17,7 @@ A move costs lines: each new file has its imports, and each exported name its co
 
 ## The search for something to delete
 
-The guess was that a round of rebuilds had left thousands of lines behind. It was wrong.
+The guess was that the rebuilds had left thousands of lines behind. It was wrong.
 
 | Search | Found |
 |---|---|
@@ -28,7 +28,7 @@ The guess was that a round of rebuilds had left thousands of lines behind. It wa
 
 So the growth of 24,000 lines is features. The largest parts, by package, are the engine with its window and overhauls (3,900), the mesh and letters (2,400),
 the roster (1,500), local transactions with kept views and live queries (1,200), and the ledger (1,100).
-To meet the cap, about two thirds of the round's work would have to be taken out again.
+To meet the cap, about two thirds of the release's work would have to be taken out again.
 
 ## Level 3's exceptions
 
