@@ -886,3 +886,10 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 |---|---|
 | `TestAPhoneThatSleptThroughARecoveryIsToldOfTheDeletionAfterIt` was expected to fail, and wanted the phone told unasked. That would let a removed admin end the strand for it. With the same story, it now demands that the phone names the recovery, and is told of the deletion and has its write rejected once its user has opened the address | Sound. It asks less than the old test hoped for, but the manual has always had each member follow a recovery by hand. It adds demands on the message, the write's verdict and the status |
 | `TestAHostSignsNothingInAFalseStrandForVotersThatAreTrueOnes` was expected to fail, and asked only the rule. Its two cases are now played on nodes, by the two tests `TestAStrangerCannot…`, which are expected to fail | Stricter. Both cases remain, and each now shows the harm itself on nodes, where the old test showed only a gap in the rule. The fault is still there |
+| `TestAHostSignsNothingInAFalseStrandForVotersThatAreTrueOnes` was expected to fail, and asked only the rule. Its two cases are now played on nodes, by the two tests `TestAStrangerCannot…`, which are expected to fail | PENDING |
+
+### Ports that outlast a relay's restart
+
+| Change | Verdict |
+|---|---|
+| Tests that restart a real relay take its port from `porttest`, below those that the system hands out: `TestAStoringPhoneVouchesForItsDiskOnlyIfItsAppSaysSo`, `TestAVoterListsARelaysNewPass`, `TestALinkMadeWithNoRelayInReachOutlastsTheFoundersRestart`, `runOnRealRelay` and the light device's world. The lab's `freePorts` moves there. No assertion or wait changes. With three quarters of the system's ports in use, the first panicked in 4 runs of 6 before, and in none of 6 after | PENDING |
