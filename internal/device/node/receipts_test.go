@@ -205,6 +205,42 @@ func TestTheCommitThatAdmitsASecondDeviceIsWitnessed(t *testing.T) {
 	})
 }
 
+func TestVouchingForAnOnlyVoterOutlastsARelayThatHasNoMark(t *testing.T) {
+	for name, isAwayAtFirst := range map[string]bool{"which is there": false, "which comes later": true} {
+		t.Run(name, func(t *testing.T) {
+			runWitnessed(t, nil, func(c *cluster, r *relays) {
+				d := c.devices[0]
+				d.crash()
+				r.setAllDown(true)
+				r.restart(0, isAwayAtFirst)
+				d.start()
+				time.Sleep(10 * time.Second)
+				d.mustVouch()
+				r.setDown(0, false)
+				time.Sleep(2 * time.Minute)
+				d.mustExec(increment)
+			})
+		})
+	}
+}
+
+func TestAMarkStopsAnOnlyVoterThatWasVouchedForWhileItsRelaysWereAway(t *testing.T) {
+	runWitnessed(t, nil, func(c *cluster, r *relays) {
+		d := c.devices[0]
+		old := d.snapshot()
+		d.mustExec(increment)
+		d.crash()
+		d.fs = old
+		r.setAllDown(true)
+		d.start()
+		time.Sleep(10 * time.Second)
+		d.mustVouch()
+		r.setAllDown(false)
+		time.Sleep(2 * time.Minute)
+		d.wantNoQuorum()
+	})
+}
+
 func TestAfterARebootAnOnlyVoterHearsEveryRelayOrItsOperator(t *testing.T) {
 	for name, mend := range map[string]func(*device, *relays){
 		"the relay returns": func(_ *device, r *relays) { r.setDown(1, false); time.Sleep(2 * time.Minute) },

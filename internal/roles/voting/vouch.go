@@ -96,7 +96,7 @@ func (s *Seat) Vouch(ctx context.Context) (vouched bool, err error) {
 		return false, err
 	}
 	defer s.proving.Unlock()
-	if s.Unwitnessed() { // or a relay that it hears of once it votes, and that has no mark either, would undo this
+	if w.Unwitnessed() { // or a relay that it hears or marks once it votes, and that has no mark either, would undo this
 		w.ForgoMark()
 	}
 	if s.MayReclaimNow() {
