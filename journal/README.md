@@ -245,6 +245,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [The promises, and what checks each under faults](promise-check.md)
 - [Can the tests fail?](tests-that-can-fail.md)
 - [Changed tests, judged](changed-tests.md)
+- [The old bugs' scripts, run again](old-bugs-again.md)
 - [Tests that failed now and then](flaky-tests.md)
 - [CI runs in lanes](ci-lanes.md)
 

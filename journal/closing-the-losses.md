@@ -61,15 +61,4 @@ No change had aimed at that failure. So this points to the load as its cause, an
 
 At f1de0225, 30 minutes of `strandlab faults --rate 600` were clean on two new seeds, on a busy machine. Seed 470901 had 1,131,924 operations. Seed 470902, relayed on `broadband`, had 736,125.
 
-## Old bugs' scripts that the new rules stop
-
-Seven scripts of the fourth release's bugs don't pass as they stand. Each was run again, and none shows a regression.
-
-| Script | Why not | Under the new rule |
-|---|---|---|
-| `clients/failed-script-leaves-no-transaction` | It sends `BEGIN` by the serverless client at the strand's own URL, which [is refused](transactions-or-lone-writes.md) | Passes at `tx/`. The rest of the payment is refused until `ROLLBACK` |
-| `clients/misplaced-commit-error-splits-transaction` | The same | Passes at `tx/`. The conflict is still reported at the batch's first statement, but the retry is refused, so nothing commits alone |
-| `operator/choice-by-key-leaves-both-histories` | `choose` [stops](checks-name-their-state.md) for the devices that the other history has removed | Passes with `--readmit`. The voucher is spent once |
-| `clients/outbox-hides-a-scripts-failure` | Its `BEGIN` was refused at the fifth release already | Its script mixes a lone write with a transaction, and at `tx/` doesn't reach its unknown outcome. So it shows nothing |
-| `clients/serverless-prepared-rollback-wedges`, `clients/libsql-errors-have-no-code` | The same | Not tried |
-| `clients/libsql-writes-vanish-after-outage` | It failed at the fifth release too, and is a known issue | All five confirmed writes are there. The last transaction is refused |
+The scripts of old bugs that these rules stop are [judged one by one](old-bugs-again.md).

@@ -10,4 +10,6 @@ A model found this, in the part `pools`.
 
 **Cost.** One more lookup, on a node that has other relays.
 
-**Test.** `TestAPoolsAddressOutlastsItsRelayOnANodeThatHasTheNewOne`.
+**Partly taken back.** An address now works only while [most of its own relays answer](one-quick-relay-of-three-leads-to-a-rival.md), since any other relay could hide a rival. So a pool that retires its only relay needs its new address again, and the error says so.
+
+**Tests.** `TestAnAddressWorksBesideOneDeadRelayOfThree` and `TestAPoolWhoseRelayHasGoneNeedsItsNewAddress`.

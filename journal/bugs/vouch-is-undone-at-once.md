@@ -11,3 +11,5 @@ A model found this, in the part `core`.
 **Cost.** Vouching for one strand while no relay answers makes the node's other strands call their rolls again.
 
 **Test.** `TestVouchingOutlastsALaterRelayThatHasNoMark`.
+
+It [came back for an only voter](../old-bugs-again.md#one-regression), once that needed its relays.
