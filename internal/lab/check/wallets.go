@@ -9,7 +9,7 @@ import (
 // WalletCapabilities confine a member to its own rows, and let it pay.
 const WalletCapabilities = "select:wallet,select:purse,insert:payments"
 
-const transferModulus = 1 << 32
+const transferModulus int64 = 1 << 32
 
 // WalletSchema extends [Schema], before the first payment. Its two views are over two tables, so a read of both shows
 // whether they are at one position. Both have the form that spares a live query other members' changes.
