@@ -893,3 +893,9 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | Change | Verdict |
 |---|---|
 | Tests that restart a real relay take its port from `porttest`, below those that the system hands out: `TestAStoringPhoneVouchesForItsDiskOnlyIfItsAppSaysSo`, `TestAVoterListsARelaysNewPass`, `TestALinkMadeWithNoRelayInReachOutlastsTheFoundersRestart`, `runOnRealRelay` and the light device's world. The lab's `freePorts` moves there. No assertion or wait changes. With three quarters of the system's ports in use, the first panicked in 4 runs of 6 before, and in none of 6 after | PENDING |
+
+## The wallet's second try
+
+| Change | Verdict |
+|---|---|
+| The browser test "does not say of a payment that was made that it waits to be sent" repeats its set-up until a payment has left unheard. A repeat paid while the page still said `Offline`, met the question that the wallet then rightly asks, and stuck. It now waits for `Up to date` first. Its demands are the same | PENDING |

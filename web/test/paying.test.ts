@@ -45,6 +45,7 @@ void test('the wallet', async village => {
   await village.test('does not say of a payment that was made that it waits to be sent', async () => {
     for (let n = 0, made = false; !made; n++) { // the device sends a write only if it has just heard from the voters
       ben.phone.link.mend()
+      await ben.shows('#freshness', /^Up to date/) // offline, it would ask before it queued
       await ben.pay('Ada', 1, `Warm ${n}`)
       await ben.shows('#payments li:first-child', new RegExp(`Warm ${n}\\s+You paid`))
       ben.phone.link.deaf = true
