@@ -144,6 +144,36 @@ func TestPhotosKeepToTheirQuotasAndGoWithTheirListings(t *testing.T) {
 	check(t, err)
 }
 
+// Otherwise one member could fill the circle, or push everyone else's messages out of a member's view.
+func TestMessagesKeepToADailyAllowance(t *testing.T) {
+	ctx, v := t.Context(), newVillage(t)
+	ada, ben, cleo := v.circles[0], v.circles[1], v.circles[2]
+	for _, kind := range []struct {
+		table, insert string
+		allowance     int
+	}{
+		{"messages", "INSERT INTO say SELECT uuid7(), 'hello'", 50},
+		{"dms", "INSERT INTO tell SELECT uuid7(), '" + ada.Member() + "', 'hello'", 200},
+	} {
+		send := func(by *strandline.Strand, count int) error {
+			_, err := by.Exec(ctx, kind.insert+" FROM generate_series(1, ?)", count)
+			return err
+		}
+		passADay := func() {
+			_, err := ada.Exec(ctx, "UPDATE "+kind.table+" SET at = at - 25 * 3600")
+			check(t, err)
+		}
+		passADay()
+		check(t, send(ben, kind.allowance))
+		if err := send(ben, 1); err == nil || !strings.HasPrefix(err.Error(), "too_many_messages") {
+			t.Errorf("%s: one more than the allowance: %v", kind.table, err)
+		}
+		check(t, send(cleo, 1))
+		passADay()
+		check(t, send(ben, 1))
+	}
+}
+
 // A market's tables are large, and a view is computed whole.
 func TestNoPersonalViewScansItsTable(t *testing.T) {
 	ada := newVillage(t).circles[0]

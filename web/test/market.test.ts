@@ -46,6 +46,20 @@ void test('in a market of 2,000, others’ payments cost a wallet next to nothin
   await ben.tap('List it')
   await ada.shows('#listings li:first-child', /^Bike/)
 
+  // A file of a few kilobytes can hold a picture that takes gigabytes to draw, so one that is too large is never drawn.
+  for (const [width, height] of [[1600, 1600], [1601, 1], [1, 1601]]) {
+    const bytes = await ben.page.evaluate(async ([width, height]) => {
+      const canvas = new OffscreenCanvas(width, height)
+      canvas.getContext('2d')
+      return [...new Uint8Array(await (await canvas.convertToBlob()).arrayBuffer())]
+    }, [width, height])
+    await rows(`INSERT INTO offer VALUES (uuid7(), '${width} by ${height}', 1, x'${Buffer.from(bytes).toString('hex')}')`)
+  }
+  await ben.shows('#listings li:first-child', /^1 by 1601/)
+  await ben.page.locator('#listings li').nth(1).evaluate(row => row.scrollIntoView({ block: 'center' }))
+  await ben.page.locator('#listings li:nth-child(3) img').waitFor() // photos are fetched one at a time, from the top
+  assert.equal(await ben.page.locator('#listings img').count(), 1)
+
   await eventually(() => ada.page.locator('#members li').count(), 20)
   await ada.page.getByLabel('Find a member').fill('der 1999')
   await ada.shows('#members li', /^T\s+Trader 1999\s+Limit 100\s+\+20$/)

@@ -27,7 +27,7 @@ CREATE VIEW my_payments AS SELECT * FROM payments WHERE payer = strand_member() 
 CREATE VIEW my_dms AS SELECT * FROM dms WHERE author = strand_member() OR recipient = strand_member() ORDER BY +seq DESC LIMIT 1000;
 CREATE INDEX payments_payer ON payments(payer);
 CREATE INDEX payments_payee ON payments(payee);
-CREATE INDEX dms_author ON dms(author);
+CREATE INDEX dms_author ON dms(author, at);
 CREATE INDEX dms_recipient ON dms(recipient);
 
 CREATE VIEW tell AS SELECT id, recipient, body FROM dms;
@@ -40,4 +40,13 @@ CREATE TRIGGER tell INSTEAD OF INSERT ON tell BEGIN
                         WHERE id = NEW.recipient AND id <> strand_member() AND removed_at IS NULL), 'bad_recipient');
   INSERT INTO dms(id, author, recipient, body, at) VALUES (NEW.id, strand_member(), NEW.recipient, NEW.body, unixepoch());
   SELECT strand_notify(NEW.recipient);
+END;
+
+-- A day's allowance, or one member could fill the circle in an hour, and push others' messages out of my_dms at once.
+CREATE INDEX messages_author ON messages(author, at);
+CREATE TRIGGER messages_allowance BEFORE INSERT ON messages BEGIN
+  SELECT require(count(*) < 50, 'too_many_messages') FROM messages WHERE author = NEW.author AND at > NEW.at - 86400;
+END;
+CREATE TRIGGER dms_allowance BEFORE INSERT ON dms BEGIN
+  SELECT require(count(*) < 200, 'too_many_messages') FROM dms WHERE author = NEW.author AND at > NEW.at - 86400;
 END;

@@ -1,6 +1,7 @@
 // Listings' photos: making one small enough to post, and fetching those on the screen.
 
 import type { Device } from 'strandline'
+import { h } from './dom.js'
 import { photoQuery } from './ledger.js'
 
 const longestSide = 800
@@ -18,7 +19,12 @@ export async function shrink(file: File) {
   return new Uint8Array(await (await canvas.convertToBlob({ type: 'image/jpeg', quality: .75 })).arrayBuffer())
 }
 
-/** The photos that the page names, by their hashes in hex. One that is on its way has no address yet. */
+/** A member can post any bytes, and 50 kB can hold a picture that takes gigabytes to draw. Loading one only reads its size. */
+const isDrawable = (src: string) => new Promise<boolean>(resolve => {
+  const image = h('img', { src, onload: () => resolve(Math.max(image.naturalWidth, image.naturalHeight) <= 2 * longestSide), onerror: () => resolve(false) })
+})
+
+/** The photos that the page names, by their hashes in hex. One that is on its way, or can't be drawn, has no address. */
 const photos = new Map<string, { url?: string, fetching: AbortController }>()
 let observer: IntersectionObserver | undefined
 
@@ -32,8 +38,9 @@ export function followPhotos(device: Device, list: Element, redraw: () => void) 
     photos.set(hash, { fetching })
     try {
       const file = await device.file(photoQuery(bytes), bytes, { signal: fetching.signal })
-      if (fetching.signal.aborted) return
-      photos.set(hash, { fetching, url: URL.createObjectURL(new Blob([file], { type: 'image/jpeg' })) }) // a member can post any bytes
+      const url = URL.createObjectURL(new Blob([file], { type: 'image/jpeg' })) // so that it can't pass for a page
+      if (!await isDrawable(url) || fetching.signal.aborted) return URL.revokeObjectURL(url)
+      photos.set(hash, { fetching, url })
       redraw()
     } catch {
       if (!fetching.signal.aborted) photos.delete(hash) // so that the next drawing tries again

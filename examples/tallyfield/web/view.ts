@@ -52,7 +52,7 @@ function when(seconds: number) {
 const reasons = {
   over_limit: 'over your credit limit', bad_payee: 'they are not a member', bad_recipient: 'they are not a member', duplicate: 'already paid',
   your_listings_full: 'you have too many listings, so withdraw one', your_photos_full: 'your photos have used up their room, so withdraw one',
-  photos_full: 'the circle has no room for more photos', bad_photo: 'the photo is too large',
+  photos_full: 'the circle has no room for more photos', bad_photo: 'the photo is too large', too_many_messages: 'you have sent too many for one day',
 }
 export const explain = ({ message }: Failure) => Object.entries(reasons).find(([code]) => message.includes(code))?.[1] ?? message
 
