@@ -264,3 +264,4 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [A tree that shows the layers](layout.md)
 - [A thin face, a smaller engine, and a missed cap on size](shape.md)
 - [Going live with only the manual](newcomer.md)
+- [A newcomer sets up a private circle, and a member tries its limits](newcomer-and-member.md)

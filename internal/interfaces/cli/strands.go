@@ -100,7 +100,7 @@ LINK is then the strand's address, or any link to the strand, used or expired. W
 				defer a.note("The lost device is removed, and the key is used up. Make another with `strandline recovery-key %[1]s`,\n"+
 					"and check `strandline members %[1]s` for anyone whom the lost device has let in.", s.Strand)
 			} else if slices.ContainsFunc(held, func(h strandline.Status) bool { return h.ID == s.ID && h.State == strandline.Ready }) {
-				return a.tell(s, "This device is already in %s, and can reach it. The link stays unused.", s.Strand)
+				return a.tell(s, "This device is in %s, and can reach it. It follows any recovery that the link comes from, and leaves an invitation unused.", s.Strand)
 			}
 			if o.NoWait && s.State == strandline.CatchingUp {
 				return a.tell(s, "Joined %[1]s. The node is copying it: `strandline status %[1]s` shows how far it is.", s.Strand)
