@@ -608,24 +608,24 @@ The last column counts the cases that were judged in all of [the runs](#runs-wit
 
 | Promise | Faults that aim at it | Checks, and cases |
 |---|---|---|
-| An acknowledged commit is durable, once, in one order that respects real time | All | `durable` 621,458; `at_most_once` 621,135; `real_time` 621,135 |
-| No credit is spent twice, and what a transaction saw held at its place | `stampede` | `no_overspend` 621,135; `serializable` 1,043,973; `provisional` 12,324 |
-| Refusals are final, and conflicts real | `surge` | `refusal_final` 270,342; `real_conflict` 55,653 |
-| A read sees one snapshot, which never goes back, and a fresh one every commit | All | `snapshot` 1,478,767; `stamp` 2,400,331; `monotonic` 913,369; `fresh_read` 472,754; `own_writes` 474,799 |
-| A queued write commits once, in order, or is rejected with a reason | `suspend`, `restored-disk` | `settled` 457,043; `outbox_order` 82,035; `forecast` 37,878 |
-| A removed device commits and gets nothing, and an invitation works once and expires | `guest`, `teller`, `expired-invitation` | `removed_writes` 101,333; `removed_reads` 7,216; `capability` 23,964; `single_use` 1,493 |
-| Without a majority, commits are refused and stale reads work | `no-majority` | `no_quorum` 617; `stale_works` 331,288 |
-| A running node answers. Devices find each other behind NAT and after a relay's death, and agree in the end | `relay-death`, `outlast` | `answered` 2,513,166; `converges` 13,546 |
-| A confined member is shown no other's row and no hidden table, and has none on its disk | `wallets` | `confined` 15,897 |
-| Its reads, live queries and kept views show its whole view at one position | `wallets` | `own_view` 13,425 |
+| An acknowledged commit is durable, once, in one order that respects real time | All | `durable` 902,984; `at_most_once` 902,471; `real_time` 902,471 |
+| No credit is spent twice, and what a transaction saw held at its place | `stampede` | `no_overspend` 902,471; `serializable` 1,522,593; `provisional` 18,528 |
+| Refusals are final, and conflicts real | `surge` | `refusal_final` 459,586; `real_conflict` 85,774 |
+| A read sees one snapshot, which never goes back, and a fresh one every commit | All | `snapshot` 2,308,378; `stamp` 3,646,746; `monotonic` 1,401,330; `fresh_read` 727,799; `own_writes` 714,135 |
+| A queued write commits once, in order, or is rejected with a reason | `suspend`, `restored-disk` | `settled` 687,559; `outbox_order` 121,857; `forecast` 56,286 |
+| A removed device commits and gets nothing, and an invitation works once and expires | `guest`, `teller`, `expired-invitation` | `removed_writes` 175,239; `removed_reads` 12,992; `capability` 47,858; `single_use` 2,349 |
+| Without a majority, commits are refused and stale reads work | `no-majority` | `no_quorum` 3,636; `stale_works` 521,040 |
+| A running node answers. Devices find each other behind NAT and after a relay's death, and agree in the end | `relay-death`, `outlast` | `answered` 3,830,065; `converges` 30,790 |
+| A confined member is shown no other's row and no hidden table, and has none on its disk | `wallets` | `confined` 20,190 |
+| Its reads, live queries and kept views show its whole view at one position | `wallets` | `own_view` 17,068 |
 | That position never goes back, through a power cut too. Kept views work offline, and are no older than a fresh read | `wallets` | `monotonic`, `stale_works`, `fresh_read`, `own_writes` |
-| A live query misses no change. It shows one within 5 s, which with no copy is timed only in a calm | `wallets`, and the quiet strands | `live_query` 6,639 |
+| A live query misses no change. It shows one within 5 s, which with no copy is timed only in a calm | `wallets`, and the quiet strands | `live_query` 11,105 |
 | Kept views leave the disk at a removal or deletion | `wallets`, `paper-key`, `delete` | `removed_reads`, by a search of the files |
 | A phone that wakes only to pay, by a visit, keeps every promise | `wallets`, which logs the letters that its phone wrote | All the ledger's |
-| A photo commits whole with its row, and goes with it | `wallets` | `all_or_nothing` 39,747 |
+| A photo commits whole with its row, and goes with it | `wallets` | `all_or_nothing` 45,599 |
 | A large migration runs once, whoever asks, and it or a large restore takes effect whole, at one position, among payments | `large-migration`, `large-restore` | The same |
 | One paper key returns a member to all its strands, once in each. The lost device then commits and gets nothing | `paper-key`; `lost-device` for an admin's key | `single_use`, `removed_writes`, `removed_reads` |
-| A deleted strand commits nothing more, gives every write a true verdict, leaves its hosts' files, and stays readable in copies | `delete` | `deletion` 30; `removed_writes`, `settled`, `refusal_final` |
+| A deleted strand commits nothing more, gives every write a true verdict, leaves its hosts' files, and stays readable in copies | `delete` | `deletion` 36; `removed_writes`, `settled`, `refusal_final` |
 | A backup that was made under load brings a strand back, with nothing lost or doubled | `recover-from-backup` | `durable`, `at_most_once` |
 | After clean reboots a majority needs nobody, even if requests were stuck | `clean-reboots`, `stuck-reboots` | `converges`, `answered` |
 | A seal is spent once, though all its relays but one go back | `sealed-rollback`, `sealed-clone` | `durable`, `snapshot` |
@@ -675,8 +675,10 @@ Each seed ran once, on cores that other work shared, at load averages of up to 1
 | 4117df0c | 710112, aimed at `wallets`, large changes and `stuck-reboots`, with dying relays and wrong clocks | 18 | 367,410 | 145,337 | 276 | None |
 | 4117df0c | 710113, aimed at `paper-key` and `delete` | 8 | 122,748 | 48,298 | 11 | None |
 | 9dd2f20c | 29031, the command below | 8 | 322,729 | 112,125 | 173 | None |
+| b7aee07e | 710102, `--rate 600 --failovers 0`, with every fault | 30 | 966,752 | 281,336 | 787 | **1:** `answered`. A keyed payment was told that it had committed but that its results were no longer kept, and no fault excuses that |
 
 The counts of faults leave out the failures of the side strands' own nodes. In 710101's ten failovers the median was 829 ms and the worst 861.
+Ten more, run beside 710102, had 849 and 1,002 ms. **So neither run of 30 minutes was clean,** though neither lost a commit or gave wrong data.
 
 While the new faults were being written, 13 short runs had one each, and some repeated a seed. Two failed, and both were put down to the rig, as [the changed tests](changed-tests.md#faults-for-the-newer-features) describe.
 One of those showed that a large restore never commits while the leader changes every 5 s, as the manual implies. An attempt can then end with "the strand kept changing", where the cause is probably that a new leader lacks its parts.
