@@ -130,6 +130,8 @@ type Options struct {
 	Barred func(ids.Device) bool
 	// HandedOver, unless nil, is told under that lock that a leader has named this member its heir, and so finds it not barred.
 	HandedOver func()
+	// Forged, unless nil, reports whether a chain of councils is not the strand's. A voter signs no successor to such a one.
+	Forged func(ids.Strand, []*wire.Council) bool
 	// Liveness, Vitals and Elections are the same for all the groups of a node.
 	Liveness  *Liveness
 	Vitals    *vitals.Monitor

@@ -183,8 +183,10 @@ func (g *Group) endorsed(voters []ids.Device) *wire.Council {
 	current := g.council()
 	next := council.Renumbered(current, current.GetNumber()+1, voters...)
 	if g.endorsing == nil || !sameCouncil(g.endorsing, next) {
+		if !g.sign(next) {
+			return nil
+		}
 		g.endorsing, g.askedAt = next, time.Time{}
-		next.Signatures = []*wire.Signature{council.Sign(g.Key, g.Strand, next)}
 	}
 	if len(g.endorsing.GetSignatures()) >= council.Majority(current) {
 		return g.endorsing
@@ -200,6 +202,15 @@ func (g *Group) endorsed(voters []ids.Device) *wire.Council {
 	return nil
 }
 
+// sign gives the next council this voter's signature alone, and reports whether it may.
+func (g *Group) sign(next *wire.Council) bool {
+	if g.Forged != nil && g.Forged(g.Strand, g.Config.GetCouncils()) {
+		return false
+	}
+	next.Signatures = []*wire.Signature{council.Sign(g.Key, g.Strand, next)}
+	return true
+}
+
 func sameCouncil(a, b *wire.Council) bool {
 	return council.Compare(a, b) == 0 && slices.Equal(council.Devices(a), council.Devices(b))
 }
@@ -210,8 +221,7 @@ func (g *Group) endorse(from ids.Device, next *wire.Council) {
 	switch {
 	case !council.Follows(current, next) || !council.Has(current, from):
 	case len(next.GetSignatures()) == 0:
-		if from == g.device(g.leader) {
-			next.Signatures = []*wire.Signature{council.Sign(g.Key, g.Strand, next)}
+		if from == g.device(g.leader) && g.sign(next) {
 			g.post(from, link.Urgent, &wire.Peer{Endorse: next})
 		}
 	case g.endorsing != nil && sameCouncil(g.endorsing, next) && len(next.GetSignatures()) == 1:

@@ -17,6 +17,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/vitals"
 	"github.com/strandline/strandline/internal/commit/waits"
 	"github.com/strandline/strandline/internal/state/local"
+	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -120,7 +121,7 @@ func (s *Seat) Start(seat uint64) (started bool) {
 	v.group, err = consensus.Open(consensus.Options{
 		Strand: s.ID, Key: s.Device.Key, Seat: seat, Applied: state.Index, Config: state.Config,
 		Floor: floorOf(m), Unsynced: uint64(s.Replica.Log().Unsynced()),
-		Log: groupLog{s.Replica.Log(), v}, Host: v, Barred: v.barred, HandedOver: v.handedOver, Logger: s.Log,
+		Log: groupLog{s.Replica.Log(), v}, Host: v, Barred: v.barred, HandedOver: v.handedOver, Forged: council.Forged, Logger: s.Log,
 		Liveness: s.shared.Liveness, Vitals: s.shared.Vitals, Elections: &s.shared.elections, NewTask: s.NewTask,
 	})
 	if err != nil {

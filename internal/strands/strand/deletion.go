@@ -20,8 +20,10 @@ import (
 )
 
 // holdsDeletion reports whether a state has applied the deletion, on the history that the device follows.
+// A false strand's is none, or its voters would sign for the true one.
 func holdsDeletion(l *local.Strand, state *replica.State) bool {
-	return state.Roster != nil && state.Roster.Deleted && !state.Diverged && state.History() == l.History()
+	return state.Roster != nil && state.Roster.Deleted && !state.Diverged && state.History() == l.History() &&
+		!council.Forged(l.ID, state.Config.GetCouncils())
 }
 
 // Delete is [contact.Contact.Delete].

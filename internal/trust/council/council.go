@@ -165,6 +165,16 @@ func HandsOver(strand ids.Strand, prev, next *wire.Council) bool {
 	return Follows(prev, next) && Signers(strand, next, func(d ids.Device) bool { return Has(prev, d) }) >= Majority(prev)
 }
 
+// Forged reports whether a chain that ends in a strand's first history fails to lead there from the council of which the id is
+// a hash. Anyone may have a host store a strand under any id, and what the host signed there would be good for the true one.
+// Nothing ties a recovery to the id, so a later history can't be judged.
+func Forged(strand ids.Strand, chain []*wire.Council) bool {
+	if len(chain) == 0 {
+		return true
+	}
+	return History(chain[len(chain)-1]) == 0 && (identity(chain[0]) != strand || len(Proved(strand, chain[0], chain, nil)) != len(chain)-1)
+}
+
 // MayRecover reports whether the signature of a device or recovery key alone starts a new history.
 type MayRecover func(authority ids.Device) bool
 

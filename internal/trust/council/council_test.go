@@ -125,3 +125,29 @@ func TestOnlyAMajorityOfTheLastVotersProvesADeletion(t *testing.T) {
 		}
 	}
 }
+
+func TestAChainIsForgedUnlessEachStepLeadsOnFromTheID(t *testing.T) {
+	strand, first := council.First(device(1))
+	second := signed(strand, council.New(0, 1, device(1), device(2)), 1)
+	third := signed(strand, council.New(0, 2, device(2)), 1, 2)
+	strangers := council.New(0, 0, device(9))
+	strangers.Salt = first.GetSalt()
+	for name, c := range map[string]struct {
+		chain  []*wire.Council
+		forged bool
+	}{
+		"the first alone":           {[]*wire.Council{first}, false},
+		"every step":                {[]*wire.Council{first, second, third}, false},
+		"a recovery":                {[]*wire.Council{first, signed(strand, council.New(1, 0, device(2)), 2)}, false},
+		"none":                      {nil, true},
+		"another founder":           {[]*wire.Council{strangers, signed(strand, council.New(0, 1, device(2), device(9)), 9)}, true},
+		"no beginning":              {[]*wire.Council{second, third}, true},
+		"a step left out":           {[]*wire.Council{first, third}, true},
+		"a stranger's step":         {[]*wire.Council{first, second, signed(strand, council.New(0, 2, device(9)), 9)}, true},
+		"a council slipped between": {[]*wire.Council{first, council.New(0, 7, device(2)), first, second}, true},
+	} {
+		if got := council.Forged(strand, c.chain); got != c.forged {
+			t.Errorf("%s: forged is %v", name, got)
+		}
+	}
+}
