@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -21,9 +22,9 @@ func (n *Node) CreateWith(ctx context.Context, name string, salt uint64) error {
 	return err
 }
 
-// CreateFalsely founds a strand under another's id, with any number for its first council, as only a changed program does.
-func (n *Node) CreateFalsely(ctx context.Context, name string, id ids.Strand, number uint64) error {
-	d, first := n.device, council.New(0, number, n.device.Self)
+// CreateFalsely founds a strand under another's id, and with any first council, as only a changed program does.
+func (n *Node) CreateFalsely(ctx context.Context, name string, id ids.Strand, first *wire.Council) error {
+	d := n.device
 	f := roster.Founding{Strand: id, Name: name, Relays: n.config.Relays, Level: d.Level, Device: d.Self, Seat: ids.Nonce(), Consent: roster.SignConsent(d.Key, id), Now: d.Now()}
 	p, err := d.Disk.Pages(id)
 	if err != nil {
@@ -45,6 +46,14 @@ func (n *Node) CreateFalsely(ctx context.Context, name string, id ids.Strand, nu
 // SignDeletion returns this device's word that it has applied a deletion as one of some voters.
 func (n *Node) SignDeletion(id ids.Strand, voters *wire.Council) *wire.Signature {
 	return council.SignDeletion(n.device.Key, id, []*wire.Council{voters}, nil, voters)
+}
+
+// AskForDeletion returns what another device signs when it is called as a fellow voter of a deleted strand.
+func (n *Node) AskForDeletion(ctx context.Context, d ids.Device, id ids.Strand, voters *wire.Council) []*wire.Signature {
+	reply, _ := n.device.Call(ctx, d, link.Urgent, id, &wire.Call{Request: &wire.Call_Deletion{Deletion: voters}}, nil)
+	signed := new(wire.Deletion)
+	_ = wire.Unmarshal(reply.GetBody(), signed) // a refusal has none
+	return signed.GetSignatures()
 }
 
 // OpenStrands counts those that are not folded.

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -133,6 +134,15 @@ func (c *cluster) checkFixture(file string) {
 	}
 	c.join("write").mustExec(increment)
 	c.converge(4, c.devices...)
+	c.changeVotersAndDelete()
+}
+
+// changeVotersAndDelete shows that today's voters sign for a chain of councils which an earlier release began.
+func (c *cluster) changeVotersAndDelete() {
+	admin, voter := c.devices[0], c.join("write,storage")
+	c.eventually("a new voter", func() bool { return slices.Contains(voter.strand().Voters(), voter.id) })
+	c.must(admin.strand().Delete(c.Context()))
+	c.eventually("a majority signs the deletion", voter.strand().Deleted)
 }
 
 // Unpacking moves a folder. Without the third voter there is no roll call, so only their operator can speak for the others.

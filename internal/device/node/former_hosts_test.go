@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // A removed founder makes a strand with the same id, and brings it to its first hosts, step for step. They are then the very
@@ -113,15 +114,19 @@ func (d *device) claimDeletion(id ids.Strand, handover *wire.Council, to ...*dev
 }
 
 // This test is expected to fail: it passes only for as long as the fault is there.
-// A stranger knows a strand's id, and has the addresses of two hosts that it will move to.
-func TestAStrangerCannotEndAStrandByWhatItsHostsSignedBeforeItCame(t *testing.T) {
-	run(t, 1, 1, func(c *cluster) {
-		founder, phone, stranger := c.devices[0], c.devices[1], c.newDevice()
+// A stranger knows a strand's id, and has the addresses of two hosts that it will move to. Any voter tells it the present history.
+func TestAStrangerCannotEndARecoveredStrandByWhatItsHostsSignedBeforeItCame(t *testing.T) {
+	run(t, 2, 0, func(c *cluster) {
+		founder := c.devices[0]
+		c.devices[1].stop()
+		founder.mustRecover(c.devices[1])
+		phone, stranger := c.join("write"), c.newDevice()
+		history := council.SinceRecovery(founder.strand().Councils())[0]
 		id, hosts := founder.strand().ID(), []*device{c.newHost(node.HostQuota{}), c.newHost(node.HostQuota{})}
 		holdNothing := func() bool { return !slices.ContainsFunc(hosts, (*device).holdsStrand) }
-		c.must(stranger.node.CreateFalsely(c.Context(), "s", id, 0))
+		c.must(stranger.node.CreateFalsely(c.Context(), "s", id, council.Renumbered(history, 0, stranger.id)))
 		stranger.bringTo(hosts...)
-		handover := council.New(0, 3, stranger.id)
+		handover := council.Renumbered(history, 3, stranger.id)
 		handover.Signatures = stranger.endorsements(handover, hosts...)
 
 		// A host keeps only the last council of a deleted strand, so a recovery has it forget the one in which it has signed.
@@ -152,40 +157,30 @@ func TestAStrangerCannotEndAStrandByWhatItsHostsSignedBeforeItCame(t *testing.T)
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there.
-func TestAStrangerCannotMisleadASleeperByTheLastHostsBeforeARecovery(t *testing.T) {
-	run(t, 1, 1, func(c *cluster) {
-		founder, sleeper := c.devices[0], c.devices[1]
-		id, hosts := founder.strand().ID(), []*device{c.newHost(node.HostQuota{}), c.newHost(node.HostQuota{})}
-		founder.bringTo(hosts...)
-		sleeper.mustExec(increment)
-		c.converge(1, founder, sleeper)
-		time.Sleep(time.Minute)
-		for _, d := range append(hosts, sleeper) {
-			d.stop()
-		}
-		founder.mustRecover(hosts...)
-		c.join("write,storage") // a host keeps its copy beside an only voter
-		strangers := []*device{c.newDevice(), c.newDevice()}
-		handover := council.New(0, 3, strangers[0].id)
-		for i, host := range hosts {
-			host.start()
-			c.must(founder.node.Enlist(c.Context(), host.node.HostAddress(), founder.hostLink(), 0))
+// A signature there would be good for the true strand, once that had moved to the host.
+func TestAHostSignsNothingForAStrandWhoseVotersDoNotLeadFromItsID(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		founder := c.devices[0]
+		id := founder.strand().ID()
+		signs := func(d *device) (handovers, deletions int) {
+			host := c.newHost(node.HostQuota{})
+			c.must(d.node.Enlist(c.Context(), host.node.HostAddress(), d.hostLink(), 0))
 			time.Sleep(time.Minute)
-			founder.remove(host)
-			c.eventually("the host gives the strand up", func() bool { return !host.holdsStrand() })
-			c.must(strangers[i].node.CreateFalsely(c.Context(), "s", id, 1))
-			strangers[i].bringTo(host)
-			handover.Signatures = append(handover.Signatures, strangers[i].endorsements(council.New(0, 3, strangers[0].id), host)...)
+			chain := d.strand().Councils()
+			voters := chain[len(chain)-1]
+			handovers = len(d.endorsements(council.New(0, voters.GetNumber()+1, d.id), host))
+			c.must(d.op(roster.Delete()))
+			time.Sleep(time.Second)
+			return handovers, len(d.node.AskForDeletion(c.Context(), host.id, id, voters))
 		}
-
-		c.isolate(sleeper)
-		sleeper.start()
-		sleeper.wantCount(strand.Stale, 1)
-		strangers[0].claimDeletion(id, handover, founder, sleeper)
-		if !sleeper.strand().Deleted() {
-			c.Error(faultIsGone)
+		stranger := c.newDevice()
+		c.must(stranger.node.CreateFalsely(c.Context(), "s", id, council.New(0, 2, stranger.id)))
+		if handovers, deletions := signs(stranger); handovers+deletions != 0 {
+			c.Errorf("for a false strand it signs %d handovers and %d deletions", handovers, deletions)
 		}
-		founder.mustExec(increment)
+		stranger.stop()
+		if handovers, deletions := signs(founder); handovers == 0 || deletions == 0 {
+			c.Errorf("for the true strand it signs %d handovers and %d deletions", handovers, deletions)
+		}
 	})
 }

@@ -124,4 +124,5 @@ func (c *cluster) checkHostedFixture(file string) {
 	}
 	c.must(join("open-link"))
 	c.converge(3, admin, host, newcomer)
+	c.changeVotersAndDelete()
 }
