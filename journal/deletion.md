@@ -68,7 +68,7 @@ Such a host refuses the link, doesn't vote if it is given those voters anyway, a
 
 ## What a false strand can do
 
-A second reader, a model, followed up the hosts that a strand has yet to move to. That had been thought to need an exact guess at their council, and only to mislead. **It needs no such guess, and the hosts erase the true strand.** On nodes in one process:
+A second reader, a model, followed up the hosts that a strand has yet to move to. That had been thought to need an exact guess at their council, and only to mislead. **It needs no such guess, and the hosts erase the true strand.** On nodes in one process, before the rule below:
 
 1. A stranger founds a strand under the true one's id, and brings it to two hosts.
 2. As its leader, it asks them to endorse a next council of itself alone. A handover names the strand and the new council, and not the old one. So only the number must fit, and anyone can ask a voter for the present one.
@@ -86,4 +86,19 @@ The last voters before a recovery need no step 3. With them, only a phone that h
 | Have a handover sign the council before it, with that council's signatures, which nobody can know beforehand | Earlier releases need the present signature, and a device can't tell when to refuse that |
 | **Save the council's number before each endorsement, and never again take a seat below it, even as a learner** | The likeliest fix, and not built. It puts a write to disk into every change of voters, and a mistake in it would stop healthy strands. Nor does it help with the last voters before a recovery, or a host that has lost its disk |
 
-These were weighed on paper. The hole is the first [known issue](../docs/known-issues.md).
+These were weighed on paper.
+
+### Tracing the chain after all
+
+Tracing the councils back to the id had been dismissed above, since it isn't complete. But it needs no record and no new message, and it shuts out strangers and ordinary members. **So in a first history, a voter signs a handover or a deletion only for a chain that leads from the id.**
+
+A stranger can still copy the true chain. But a host's signature then counts only for a true council that had the host, and it refuses those that it has outlived. Every release's stored strands, hosted or not, still take a new voter and are deleted.
+
+| What is left | Why | Shown |
+|---|---|---|
+| A strand that has been recovered | Anyone can copy its history's name, and start a chain there | On nodes, by the five steps above |
+| Its founder, or most of any past set of voters | They can sign another chain that leads from the id | By reading |
+| Hosts of an earlier release | They don't check | By reading |
+| The last voters before a recovery | They have not outlived that council. A stranger must now give them a made-up state with the true chain | On nodes before this rule, and since by reading |
+
+Those are the first [known issues](../docs/known-issues.md).
