@@ -680,7 +680,7 @@ Each seed ran once, on cores that other work shared, at load averages of up to 1
 The counts of faults leave out the failures of the side strands' own nodes. In 710101's ten failovers the median was 829 ms and the worst 861.
 Ten more, run beside 710102, had 849 and 1,002 ms. **So neither run of 30 minutes was clean,** though neither lost a commit or gave wrong data.
 
-In 710102 the payment had committed just before its strand was deleted, and was repeated under its key just after. The answer was true, and the outbox gave its position. [A deleted strand keeps no results](../docs/formats/deletion.md), but the checker excuses their loss only by a full disk. So `delete` can fail `answered` in that way.
+In 710102 the payment had committed just before its strand was deleted, and was repeated under its key just after. The answer was true, and the outbox gave its position. [A deleted strand keeps no results](../docs/formats/deletion.md), but the checker excused their loss only by a full disk. It now excuses it once a deletion has been asked for, and then passes that record.
 
 While the new faults were being written, 13 short runs had one each, and some repeated a seed. Two failed, and both were put down to the rig, as [the changed tests](changed-tests.md#faults-for-the-newer-features) describe.
 One of those showed that a large restore never commits while the leader changes every 5 s, as the manual implies. An attempt can then end with "the strand kept changing", where the cause is probably that a new leader lacks its parts.

@@ -126,6 +126,17 @@ var featureStories = []flaw{
 		repeat.Transfer = pick(flawed, repeat.Transfer, committed.Transfer)
 		repeat.Message = fmt.Sprintf("the transaction committed at position %d, but its results can't be given again", committed.Position)
 	}},
+	{"results are lost before the deletion", Answered, func(s *story, flawed bool) {
+		repeat := *s.pay(1)
+		repeat.Keyed, repeat.Code, repeat.Message, repeat.Ticket = true, failure.UnknownOutcome, "its results are no longer kept", "t"
+		if flawed {
+			s.add(repeat)
+		}
+		if s.deleteStrand(0); !flawed {
+			s.add(repeat)
+		}
+		s.add(Op{Kind: Settle, Ticket: "t", Position: repeat.Position})
+	}},
 	{"deleted strand's copies differ", Deletion, func(s *story, flawed bool) {
 		s.pay(1)
 		s.deleteStrand(0)

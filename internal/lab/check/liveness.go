@@ -126,7 +126,8 @@ func (c *checker) checkAnswers() {
 			fits = len(op.Saw) > 0 || op.HeldOpen ||
 				op.PartlyAnswered && strings.Contains(op.Message, "dropped its copy") && c.suffered(op.Node, op.Start, op.End, NoCopy)
 		case failure.UnknownOutcome:
-			fits = !strings.Contains(op.Message, "results are no longer kept") || c.excusesLostResults(op)
+			fits = !strings.Contains(op.Message, "results are no longer kept") || c.excusesLostResults(op) ||
+				c.record.Audit.DeletedBeyond > 0 && causes[failure.Removed][op.Device] < op.End // a deleted strand keeps no results
 		case failure.DiskFull:
 			// It may be the leader's disk.
 			fits = op.Kind == Settle || c.anyoneSuffered(op.Start-ResumeLimit, op.End, DiskFull)
