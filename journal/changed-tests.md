@@ -865,7 +865,7 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 |---|---|
 | The first draft of `large-restore` failed `converges` on seed 1. It changed the leader 19 times in 90 s and demanded a commit meanwhile, though the manual says that each change starts the work over. It also gave up on each attempt after 30 s, where the guarantees allow more. Faults now start for 18 s around each large restore or migration, and an attempt has 150 s. Its readers sample the table meanwhile, and read all of it afterwards | **Looser than its draft, and justified.** The guarantees promise no large change an end while leaders keep changing, and 150 s is within what they allow one. No earlier test lost anything. But the end of a slow one may now meet no fault |
 | The first draft of `delete` failed `settled` on seed 1, for repeats that were told "the transaction committed at position 79, but its results can't be given again", as the guarantees allow. For a deleted strand the checker now takes that as a verdict, which the ledger must bear out | Sound. The guarantees allow that answer, and its position is judged like any verdict's. But beyond the members' longest copy the ledger is made of the answers themselves, so there it bears out only that they agree |
-| `answered` allows "its results are no longer kept" in a deleted strand, once the deletion has been asked for. Seed 710102 failed on that answer. The write must still get a verdict that the ledger bears out | PENDING |
+| `answered` allows "its results are no longer kept" in a deleted strand, once the deletion has been asked for. Seed 710102 failed on that answer. The write must still get a verdict that the ledger bears out | **Looser in that one case, and justified.** Results may hold rows, which a deletion must erase, and its format said so before this run. The guarantees had left that out, and now say it. The same answer before the deletion still fails, and the run still counts as not clean |
 | `restore` shares its rounds with `large-restore`, with the same limits as before. CI's step `faults` skips the six new faults, and so draws the same ones as before | As strict. It has three rounds, 30 s for an attempt and faults throughout, as before |
 ### Known issues of memory and of hung disks
 
