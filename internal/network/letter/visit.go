@@ -109,6 +109,11 @@ func (v *Visit) Lacks(now time.Time, lane link.Lane) bool {
 	return slices.ContainsFunc(v.lacking(now), func(i int) bool { return v.sent[i].Lane == lane })
 }
 
+// IsAwaited reports whether a message may not have come whose answer somebody still waits for.
+func (v *Visit) IsAwaited(now time.Time) bool {
+	return slices.ContainsFunc(v.lacking(now), func(i int) bool { return v.sent[i].IsAwaited() })
+}
+
 // Overflows reports whether the host has answered, and may lack more than a repeat would bring it.
 func (v *Visit) Overflows(now time.Time) bool {
 	return v.Answered() && len(v.lacking(now)) > perRepeat

@@ -65,6 +65,9 @@ type Message struct {
 	Stems func(data []byte, each func(from, to int))
 }
 
+// IsAwaited reports whether anybody may still wait for the message's answer.
+func (m *Message) IsAwaited() bool { return m.Awaited == nil || m.Awaited.Load() }
+
 // FlowOf returns the flow for a strand's messages in a lane. Only Steady has queues long enough to need any.
 func FlowOf(strand ids.Strand, lane Lane) uint64 {
 	if lane != Steady {

@@ -231,12 +231,14 @@ func (p *peer) restrainVisit(now time.Time) bool {
 	return p.visit.held
 }
 
-// releaseVisit sends the letters whose wait has ended, and returns when that will be.
+// releaseVisit sends the letters whose wait has ended, and returns when that will be. A needless one would take
+// another's turn at a host or relay that has just said that it is full.
 func (p *peer) releaseVisit(now time.Time) time.Time {
 	v := p.visit
 	if v != nil && v.held && !now.Before(v.restsUntil) {
-		v.held = false
-		p.repeat(now)
+		if v.held = false; v.IsAwaited(now) && !p.mesh.standsAside(now) {
+			p.repeat(now)
+		}
 	}
 	if v == nil || !v.held {
 		return time.Time{}

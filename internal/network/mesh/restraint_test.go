@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/lab/packetnet"
 	"github.com/strandline/strandline/internal/network/hop"
@@ -221,4 +222,60 @@ func TestALetterThatWasHeldLeavesAsTheWaitEnds(t *testing.T) {
 			p.Error("it waits for a repeat as well")
 		}
 	})
+}
+
+// Its relay has just said that the host is pressed, so each needless ask takes somebody's turn.
+func TestAHeldLetterStaysOnceNobodyWaitsForIt(t *testing.T) {
+	inParish(t, func(p *parish) {
+		const wait = 700 * time.Millisecond
+		p.probe()
+		before, awaited := p.lettersSent(), new(atomic.Bool)
+		awaited.Store(true)
+		p.phone.fromRelay(p.home(), hop.Frame{Type: hop.TypeWait, Device: p.hub.id, Body: hop.WaitBody(wait)})
+		p.phone.Send(p.hub.id, link.Message{Lane: link.Early, Letter: true, Data: []byte("?probe"), Awaited: awaited})
+		time.Sleep(wait / 2)
+		awaited.Store(false)
+		if time.Sleep(wait); p.lettersSent() != before {
+			p.Errorf("it sent %d letters for a payment that was over", p.lettersSent()-before)
+		}
+	})
+}
+
+func TestAnAnswerThatComesDuringAWaitLeavesNothingToRepeat(t *testing.T) {
+	inParish(t, func(p *parish) {
+		const wait = 700 * time.Millisecond
+		p.probe()
+		p.SetLink(phoneHost(0), packetnet.Link{Delay: wait / 4})
+		p.phone.Send(p.hub.id, link.Message{Lane: link.Urgent, Letter: true, Data: []byte("?payment")})
+		time.Sleep(link.RepeatAfter(0))
+		p.phone.fromRelay(p.home(), hop.Frame{Type: hop.TypeWait, Device: p.hub.id, Body: hop.WaitBody(wait)})
+		p.phone.Repeat(p.hub.id)
+		<-p.phone.echoes
+		time.Sleep(wait)
+		if repeats := locked(p.phone.device, func() int { return p.phone.peers.byID[p.hub.id].visit.Repeats() }); repeats > 0 {
+			p.Errorf("it made %d repeats of a letter that had been answered", repeats)
+		}
+	})
+}
+
+func TestACopyThatStandsAsideSendsNoHeldLetter(t *testing.T) {
+	inParish(t, func(p *parish) {
+		const wait = 700 * time.Millisecond
+		time.Sleep(2 * unreservedFor)
+		p.probe()
+		p.start(keeper{}, "phone", phoneHost(1), nil, level.Latest).join(p.addresses, false, "hub")
+		time.Sleep(time.Second)
+		p.phone.fromRelay(p.home(), hop.Frame{Type: hop.TypeWait, Device: p.hub.id, Body: hop.WaitBody(wait)})
+		p.phone.Send(p.hub.id, link.Message{Lane: link.Urgent, Letter: true, Data: []byte("?payment")})
+		time.Sleep(wait / 2)
+		before := p.lettersSent()
+		p.phone.StandAside(testStrand)
+		if time.Sleep(wait); p.lettersSent() != before {
+			p.Error("it spoke, so its host may now send to it and not to the other copy")
+		}
+	})
+}
+
+func (p *parish) lettersSent() int64 {
+	return locked(p.phone.device, func() int64 { return p.phone.counts.letters })
 }

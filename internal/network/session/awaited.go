@@ -12,12 +12,12 @@ func (s *Session) IsUnawaited(q *Queue) bool {
 	}
 	messages := s.out[link.Early].unacknowledged()
 	for _, m := range q.lanes[link.Early].messages {
-		if m.Awaited == nil || m.Awaited.Load() {
+		if m.IsAwaited() {
 			return false
 		}
 	}
 	for _, m := range messages {
-		if m.Awaited == nil || m.Awaited.Load() {
+		if m.IsAwaited() {
 			return false
 		}
 	}
