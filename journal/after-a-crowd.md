@@ -63,3 +63,24 @@ One run of `payday --scale 0.008 --market-size 100 --load 4 --relays 3 --cap-mbi
 
 So the edge accounts for under a second. The slice's 1.9 s was [with one seed, whose deaths began before its peak had recovered](slices.md#payday---slice-at-6160112a), on hosts at 0.8 of their core. We take the rest for their queues, and did not reproduce it.
 A slice's strands are paid so seldom that over half of its payments meet one death or the other, so its median is an election's. At full size a seventh do. **Nothing here mends either figure.** A first letter by two relays would, for 760 bytes more on every payment.
+
+## What a second reader broke
+
+- **A held letter left though nobody waited for it,** even once it had been answered. That is one needless ask to a host or relay that has just said that it is full. A copy that stood aside sent its own too. Both are mended, and shown by unit tests only.
+- **`pulse` can still fail by chance.** It does if one payment misses and no phone has turned to TCP. Of ten runs, one or two at a time, two missed one payment, and a third had no TCP.
+  Two misses were traced, one of them in a more crowded run, and had one shape. A window under one makes a device rest for up to 2 s, and three tries of 400 ms fit inside that. A line of under four now waits 1 s then.
+  **That is too few runs to show a gain:** five with it missed none. A device whose window is full of lost writes can still refuse three tries in 1.2 s.
+- Three runs at a time on four cores, beside builds, collapsed in three runs of six. One of those gave ten payers `no_quorum` though every voter lived, which was not traced.
+
+`overload --bottlenecks link --link-mbit 5 --pulse 8s --rest 8s` ran in pairs, on two cores each of a busy machine. Each cell has a figure for each seed, and every audit was clean.
+
+| Pair | Goodput at twice the capacity, % | Refused within 0.5 s, % | Recovered in, s | The quiet strand's goodput, % |
+|---|---|---|---|---|
+| 5519feca | 91 | 67 | Over 8 | 62 |
+| The changes | 92 | 74 | 2.5 | 27 |
+| Without the wait of 400 ms | 96; 109; 99 | 75; 73; 73 | 1.25; 2.25; 1.25 | 100; 49; 63 |
+| With it | 101; 111; 95 | 77; 73; 68 | 0.5; 0.5; 0.75 | 100; 66; 40 |
+| Without the wait of 1 s | 120; 139 | 72; 58 | 0.75; 3 | 100; 74 |
+| With it | 112; 138 | 68; 67 | 0.5; 3 | 100; 41 |
+
+So the wait of 400 ms speeds recovery, and neither made refusals measurably later. The quiet strand did worse in three pairs and better in one, on about 80 payments a pulse.

@@ -880,7 +880,7 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 
 | Change | Verdict |
 |---|---|
-| The helper `fill` of `TestAFullLinkSpendsNoRefusalOnThoseWhoComeBack` also leaves none of the cap unused. It had only used up the pace, on a link that was idle, and [such a link now lets visitors in](after-a-crowd.md#the-misses). Its demands are the same | PENDING |
+| The helper `fill` of `TestAFullLinkSpendsNoRefusalOnThoseWhoComeBack` also leaves none of the cap unused. It had only used up the pace, on a link that was idle, and [such a link now lets visitors in](after-a-crowd.md#the-misses). Its demands are the same | As strict. Two lines of its setup make the link full by the new rule too, and no demand or limit changed |
 ### A deletion after a recovery
 
 | Change | Verdict |
