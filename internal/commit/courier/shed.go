@@ -89,7 +89,7 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 		m.end(now, d, m.errTooFast())
 		return true
 	}
-	at, standing := d.began.Add(m.waitInStandingLine(now, d)), m.stands(now)
+	at, standing := d.began.Add(m.waitInStandingLine(now)), m.stands(now)
 	if m.window.congestedSince.IsZero() && (!standing || m.line.Len() < freeBurst) && !m.outrunsWindow(now) && !m.isLeftInFlood(now, d) {
 		return false
 	}
@@ -115,16 +115,11 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 
 // waitInStandingLine is longer for a few callers whose leader has room. Only the way is late then, as in others' crowd at
 // a relay, and a caller that is refused at once would spend all its tries before the verdict that lets it go.
-// A window under one imposes rests of up to freeEvery, and the shortest lines wait so long that those tries span one.
-func (m *machine) waitInStandingLine(now time.Time, d *delivery) time.Duration {
-	switch {
-	case m.line.Len() >= shortLine || m.window.newest.queue > timing.QueueTarget/2 || now.Sub(m.heldUntil) <= freshFor:
-		return standingWait
-	case m.line.Len() >= freeBurst || m.window.size >= 1:
+func (m *machine) waitInStandingLine(now time.Time) time.Duration {
+	if m.line.Len() < shortLine && m.window.newest.queue <= timing.QueueTarget/2 && now.Sub(m.heldUntil) > freshFor {
 		return timing.BurstWait
-	default:
-		return min(freeEvery/2, allowance(d.began, d.deadline))
 	}
+	return standingWait
 }
 
 // isLeftInFlood reports whether a delivery is being passed over, amid a flood that the leader has told of. The newer ones'
