@@ -68,8 +68,8 @@ A slice's strands are paid so seldom that over half of its payments meet one dea
 
 - **A held letter left though nobody waited for it,** even once it had been answered. That is one needless ask to a host or relay that has just said that it is full. A copy that stood aside sent its own too. Both are mended, and shown by unit tests only.
 - **`pulse` can still fail by chance.** It does if one payment misses and no phone has turned to TCP. Of ten runs, one or two at a time, two missed one payment, and a third had no TCP.
-  Two misses were traced, one of them in a more crowded run, and had one shape. A window under one makes a device rest for up to 2 s, and three tries of 400 ms fit inside that. A line of under four now waits 1 s then.
-  **That is too few runs to show a gain:** five with it missed none. A device whose window is full of lost writes can still refuse three tries in 1.2 s.
+  Two misses were traced, one of them in a more crowded run, and had one shape. A window under one makes a device rest for up to 2 s, and three tries of 400 ms fit inside that.
+  0879b921 had a line of under four wait 1 s then, and five runs missed none, which is too few to show a gain. **It was reverted:** in `TestANarrowLinkKeepsItsGoodputUnderOverload` only 63% of refusals were prompt, where 95% must be. So this is not mended.
 - Three runs at a time on four cores, beside builds, collapsed in three runs of six. One of those gave ten payers `no_quorum` though every voter lived, which was not traced.
 
 `overload --bottlenecks link --link-mbit 5 --pulse 8s --rest 8s` ran in pairs, on two cores each of a busy machine. Each cell has a figure for each seed, and every audit was clean.
@@ -83,4 +83,4 @@ A slice's strands are paid so seldom that over half of its payments meet one dea
 | Without the wait of 1 s | 120; 139 | 72; 58 | 0.75; 3 | 100; 74 |
 | With it | 112; 138 | 68; 67 | 0.5; 3 | 100; 41 |
 
-So the wait of 400 ms speeds recovery, and neither made refusals measurably later. The quiet strand did worse in three pairs and better in one, on about 80 payments a pulse.
+So the wait of 400 ms speeds recovery, and neither made refusals measurably later in these runs. The quiet strand did worse in three pairs and better in one, on about 80 payments a pulse.
