@@ -43,7 +43,12 @@ A device that stood still for 3 s took that for its path, and [resent its next l
 | Cap the wait at 1 s | A path that is truly longer would get everything twice, for good |
 | **Believe a far longer round trip once another has begun after it** | A stall holds up only what was on its way. A path that is truly long pays one more round trip of early resends |
 
-Stalls still count against a route that has been measured, since routes are chosen by their worst waits. Stalls that follow one another are believed.
+Stalls still count against a route, since routes are chosen by their worst waits. Stalls that follow one another are believed.
+
+**At first a route's estimate doubted its first round trip too, and that broke first copies on very slow links.** At 10 kbit/s a join's round trips all take over 1 s, so the path still had no estimate when the copy began.
+The copy allowed 2 s for its offer instead of 7.8, and gave up just before the first bytes came. The offer held the whole strand, so its 300 KB still filled the link for 270 s, and the pages were then asked for again.
+`TestACopyUsesHalfOfAVerySlowLink` failed in 100 runs of 100. Now only a session's resends doubt a round trip, and that copy has 0.84 of the link. In 80 runs from 8 to 32 kbit/s, with buffers of 1 to 8 s, each had over half.
+The price is that a stall in a path's first round trip lengthens its callers' own waits, as it did before.
 
 ## Reads that ended as `internal`
 

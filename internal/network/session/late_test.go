@@ -100,3 +100,14 @@ func TestAPathThatIsLongForTwoRoundTripsIsBelieved(t *testing.T) {
 		t.Errorf("it resends after %v, and takes the round trip for %v", timeout, delay)
 	}
 }
+
+func TestCallersLearnOfALongPathFromItsFirstRoundTrip(t *testing.T) {
+	p := connect(1)
+	p.a.Rerouted(p.now, true)
+	p.delay = 1500 * time.Millisecond
+	p.send(p.a, link.Message{Lane: link.Urgent, Data: []byte("far")})
+	p.run(2*p.delay + 100*time.Millisecond)
+	if delay := p.a.Estimate().Delay; delay < 2*p.delay {
+		t.Errorf("it takes the round trip for %v", delay)
+	}
+}

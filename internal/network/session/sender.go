@@ -250,13 +250,13 @@ func (s *sender) acknowledge(now time.Time, a *ack) bool {
 	return true
 }
 
-// time takes a round trip that has just ended. A stall says nothing of when to resend, but counts against a route that has been measured.
+// time takes a round trip that has just ended. A stall says nothing of when to resend, but the meter has every round trip:
+// callers take their patience from it, and on a very slow link they must from the first.
 func (s *sender) time(now time.Time, trip time.Duration) {
-	believed := s.stalls.Believes(now, trip, s.trip.smoothed)
-	if believed {
+	if s.stalls.Believes(now, trip, s.trip.smoothed) {
 		s.trip.add(trip)
 	}
-	if s.meter != nil && (believed || !s.meter.At.IsZero()) {
+	if s.meter != nil {
 		s.meter.Time(now, trip)
 	}
 }
