@@ -886,18 +886,17 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 | Change | Verdict |
 |---|---|
 | `TestAPhoneThatSleptThroughARecoveryIsToldOfTheDeletionAfterIt` was expected to fail, and wanted the phone told unasked. That would let a removed admin end the strand for it. With the same story, it now demands that the phone names the recovery, and is told of the deletion and has its write rejected once its user has opened the address | Sound. It asks less than the old test hoped for, but the manual has always had each member follow a recovery by hand. It adds demands on the message, the write's verdict and the status |
-| `TestAHostSignsNothingInAFalseStrandForVotersThatAreTrueOnes` was expected to fail, and asked only the rule. Its two cases are now played on nodes, by the two tests `TestAStrangerCannot…`, which are expected to fail | Stricter. Both cases remain, and each now shows the harm itself on nodes, where the old test showed only a gap in the rule. The fault is still there |
-| `TestAHostSignsNothingInAFalseStrandForVotersThatAreTrueOnes` was expected to fail, and asked only the rule. Its two cases are now played on nodes, by the two tests `TestAStrangerCannot…`, which are expected to fail | PENDING |
+| `TestAHostSignsNothingInAFalseStrandForVotersThatAreTrueOnes` was expected to fail, and asked only the rule. Its two cases are now played on nodes, by the two tests `TestAStrangerCannot…`, which are expected to fail | Stricter. Both cases remain, and each now shows the harm itself on nodes, where the old test showed only a gap in the rule. The fault is still there. A further reader agrees: both tests fail once the harm is gone, as the old one did |
 | Since a voter now signs only for a chain that leads from the id, the first of those two plays the same story in a recovered strand, and is still expected to fail. The sleeper's went, as its false strands can no longer seat a host, and what is left of that fault has no test. `TestAHostSignsNothingForAStrandWhoseVotersDoNotLeadFromItsID` demands the refusal. The stored folders' tests also add a voter and delete the strand | PENDING |
 
 ### Ports that outlast a relay's restart
 
 | Change | Verdict |
 |---|---|
-| Tests that restart a real relay take its port from `porttest`, below those that the system hands out: `TestAStoringPhoneVouchesForItsDiskOnlyIfItsAppSaysSo`, `TestAVoterListsARelaysNewPass`, `TestALinkMadeWithNoRelayInReachOutlastsTheFoundersRestart`, `runOnRealRelay` and the light device's world. The lab's `freePorts` moves there. No assertion or wait changes. With three quarters of the system's ports in use, the first panicked in 4 runs of 6 before, and in none of 6 after | PENDING |
+| Tests that restart a real relay take its port from `porttest`, below those that the system hands out: `TestAStoringPhoneVouchesForItsDiskOnlyIfItsAppSaysSo`, `TestAVoterListsARelaysNewPass`, `TestALinkMadeWithNoRelayInReachOutlastsTheFoundersRestart`, `runOnRealRelay` and the light device's world. The lab's `freePorts` moves there. No assertion or wait changes. With three quarters of the system's ports in use, the first panicked in 4 runs of 6 before, and in none of 6 after | As strict. Only the choice of port changed, and each relay still comes back at its old address with its old folder |
 
 ## The wallet's second try
 
 | Change | Verdict |
 |---|---|
-| The browser test "does not say of a payment that was made that it waits to be sent" repeats its set-up until a payment has left unheard. A repeat paid while the page still said `Offline`, met the question that the wallet then rightly asks, and stuck. It now waits for `Up to date` first. Its demands are the same | PENDING |
+| The browser test "does not say of a payment that was made that it waits to be sent" repeats its set-up until a payment has left unheard. A repeat paid while the page still said `Offline`, met the question that the wallet then rightly asks, and stuck. It now waits for `Up to date` first. Its demands are the same | As strict. The wait is in the set-up, before the warming payment. The unheard payment and all three demands are as they were |
