@@ -36,7 +36,8 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 - With 13 long faults on four cores, `evict` and `full-hosts` [made no progress for 90 s](ci-lanes.md#what-went-wrong).
 - Of two [storms on one cluster](storm.md#the-third-cluster), the first refused payments for 7 s and the second none. We don't know if the code, the machines or the strands' size made it so.
 - A join got no answer in 31 s, [partly while the machine stood still](closing-the-losses.md#what-found-the-new-faults) (`strandlab faults`, seed 270105).
-- The simulator's `TestSeeds/23` failed once at b93fcbfe, on a loaded machine. From 90 s into the run, two payments of one device got no answer in three minutes. That seed rolled an only voter back. It then passed 1,400 repeats, and since the simulator has drawn seals, it tells another story.
+- The simulator's `TestSeeds/23` failed once at b93fcbfe, on a loaded machine. From 90 s into the run, two payments of one device got no answer in three minutes. That seed rolled an only voter back. It then passed 1,400 repeats, and since the simulator has drawn seals, it tells another story. It looks like [the gate that kept callers waiting](bugs/gate-keeps-callers-waiting.md), but that is unproven.
+- When writes overlap at an only voter that has no relay, some get `unknown_outcome` where a lone one gets `no_quorum`. It seems that the refusal of one makes the device send the others again.
 - A former fellow can have a host that deleted a strand list it again, empty and within its creator's quota, since a ticket's date of joining is not signed. That is from reading.
 
 ## Tests

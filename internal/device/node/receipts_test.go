@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
@@ -186,6 +187,28 @@ func TestAWriteThatLosesItsRelayOnTheWayIsInDoubtAndHoldsNoOtherThere(t *testing
 		r.setAllDown(false)
 		time.Sleep(time.Minute)
 		d.wantCount(strand.Fresh, 2)
+	})
+}
+
+func TestAWriteThatLosesItsRelayOnTheWayEndsThoughOthersKeepComing(t *testing.T) {
+	runWitnessed(t, nil, func(c *cluster, r *relays) {
+		voter, d := c.devices[0], c.join("write")
+		d.mustExec(increment)
+		r.setAllDown(true)
+		var others sync.WaitGroup
+		defer others.Wait()
+		for i := range 200 {
+			others.Go(func() {
+				time.Sleep(2*time.Second + time.Duration(i)*300*time.Millisecond)
+				if voter.tryIncrement() == nil {
+					c.Error("a write committed with no relay")
+				}
+			})
+		}
+		began := time.Now()
+		if err := d.tryIncrement(); !errors.Is(err, failure.UnknownOutcome) || time.Since(began) > timing.Call {
+			c.Errorf("after %v the write gave %v", time.Since(began), err)
+		}
 	})
 }
 

@@ -45,8 +45,9 @@ func (s *Seat) ReceiveCheck(from ids.Device, m *wire.Check) {
 		sequencer.NotLeading(s.Send, from)
 		return
 	}
+	// What waits at the gate isn't missing, and is soon passed or refused. Nor is that long work: new writes can keep the
+	// gate occupied for as long as the relays are gone, and callers whose transactions have passed it would never give up.
 	if s.alone.gate.holds() {
-		s.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: &wire.Verdicts{Busy: true}}})
 		return
 	}
 	sending := func(to ids.Device) bool { return s.Device.Network.Unsent(to, link.Steady) > wire.MaxUrgentBytes }
