@@ -36,8 +36,8 @@ Each cell has the three seeds in order. A target is met when the worst of the th
 | `rowid`: commits a second | 220 | 257, 228\*, 280 | 192\*, 280, 285 | **Missed** in the run that also had a violation |
 | Its worst member's share | 0.5 | 0.69, 0.38\*, 0.67 | 0.58\*, 0.46, 0.66 | Missed in one run |
 | `peak --clients 256`: commits a second | No lower than 11,800 to 13,600 | 9,104, 6,944\*, 11,401 | 8,933\*, 8,883, 9,263 | Missed, by the old build too |
-| `density`: `cpu_ratio`; `capacity_ratio` | 1; 2 | No result | No result | Not measured |
-| `hammer --fee` | 220 | No result | No result | Not measured |
+| `density`: `cpu_ratio`; `capacity_ratio` | 1; 2 | No result | No result | [Partly run again](#the-two-that-were-cut-off) |
+| `hammer --fee` | 220 | No result | No result | [Run again](#the-two-that-were-cut-off) |
 
 | Figures with no target, in ms | a54737ec | eee29761 |
 |---|---|---|
@@ -56,7 +56,7 @@ Each cell has the three seeds in order. A target is met when the worst of the th
 ## The bad runs
 
 - **One violation.** The new build's `rowid` run of seed 801 ended with "a device had no answer in the race for the last credit: overloaded".
-  It was the run's only violation. The race follows the overload at once. The logs were not kept, so the cause is not traced. The other 35 finished runs had none.
+  It was the run's only violation. The race follows the overload at once. The logs were not kept, so the cause is not traced. The other 35 finished scenarios had none.
 - **`density` and `hammer --fee` were cut off** by the limit of 200 s in all six runs, before their audits. `density` was still searching for PostgreSQL's capacity.
 
 ## What this does and doesn't show
@@ -67,3 +67,17 @@ Direct writes from sleep and the three shapes of `hammer` are level with the las
 
 `peak` ran while the other lanes were making their strands. The new build's figures lie inside the old one's range, but its best is 19% under the old one's best.
 These runs can't rule out a loss of that size.
+
+## The two that were cut off
+
+They ran again on b11e721c with the same seeds, beside [the market's lanes](many-watchers.md#on-a-quiet-machine), and **without the old build**. Under 0.02% of the time was stolen, and no run had a violation.
+`hammer --fee` had cores 0 to 19. `density` had cores 24 to 31, and `--trial 0`, which leaves out the search for the capacity. So **`capacity_ratio` was not measured.**
+
+| Figure | Target | b11e721c | Verdict |
+|---|---|---|---|
+| `hammer --fee`, through Go and not HTTP: commits a second, of 400 offered | 220 | 393, 390, 382 | Met |
+| Its worst member's share | 0.5 | 0.69, 0.52, 0.64 | Met |
+| Its p99, ms | | 110.5, 111.1, 110.6 | |
+| `density`: `cpu_ratio` | 1 | 1.15, 1.19, 1.25 | Missed. Earlier runs of a54737ec had 1.3 to 1.4 |
+| Processor ms a payment: Strandline | | 0.88, 0.84, 0.87 | |
+| The same: PostgreSQL | | 0.77, 0.71, 0.70 | |

@@ -144,3 +144,38 @@ Three seeds then ran with no busy loops. Other tests were on the same cores when
 | 3 | 175 | 1,768 of 2,008 | 28 | 0.48 | 3.3 | 1.24 | 147; 20,322 ms |
 
 Their violations were of the same kinds. Voters that get a quarter to a half of the time that they need commit only about a tenth of the payments.
+
+## On a quiet machine
+
+These ran on b11e721c, on 32 AMD EPYC cores, with `--seed` 801, 802 and 803, which each cell has in order. Under 0.02% of the time was stolen. No run had a violation or a failed payment.
+Three lanes ran side by side under `taskset`. **No earlier build ran in turns with them. Bold is a miss.**
+
+`strandlab market`, on cores 0 to 19, made 2,985, 3,033 and 2,973 payments.
+
+| Figure | Runs | Target |
+|---|---|--:|
+| Voters' cores | **1.15; 1.17; 1.20** | 1 |
+| kB for a commit | 4.2; 4.1; 4.2 | 5 |
+| The payee sees it after the payer: median, ms | 3 in each | |
+| The same: p99 | 60; 68; 66 | 100 |
+| An open wallet, MB an hour | 1.58; 1.58; 1.57 | 2 |
+| The payer's wait: p99, ms | 177; 173; 177 | |
+
+`market --members 60 --rate 5 --photo 2000000 --cap-mbit 16` ran on cores 20 to 23. A payment's time runs from its intended start to its payee's live query.
+
+| Figure, in ms | `--viewers 5` | `--viewers 59` | Target |
+|---|---|---|--:|
+| The next payment after the photo shows | 171; 203; 177 | 661; 314; 151 | 1,000 |
+| The slowest of all after it | 269; 258; 280 | 661; 314; 221 | |
+| The slowest that began while it was being posted | 302; 3,574; 275 | 200; 1,551; 210 | |
+| Posting it | 4,265; 6,259; 6,359 | 6,483; 4,232; 4,324 | |
+| The last viewer has it | 5,213; 3,921; 3,905 | 40,286; 41,193; 46,892 | |
+
+The target is met for payments after the photo. But with seed 802, **a payment made during the upload took 3.6 s to show, and 1.6 s with 59 viewers.** That was not traced. Reads on devices with copies were not measured.
+
+`market --closed --members 100 --rate 400 --duration 10s`, on cores 24 to 31, opens no wallet. It shows that confinement adds at most 3% to what payments cost the voters.
+
+| Members | Payments | Voters' cores |
+|---|---|---|
+| Confined | 3,975; 3,983; 3,969 | 0.67; 0.66; 0.68 |
+| With `--readers` | The same | 0.66 in each |

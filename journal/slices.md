@@ -221,6 +221,38 @@ Each cell has seeds 701, 702 and 703. **7940fab8 lost 8% of its hosts' time to o
 - At three times the peak the busiest host used 1.65 to 1.78 of its two cores. Pages took 17 to 18% of that, and the engine 12 to 13%.
 - The two sets of runs show how little slack there is. A host that loses a twentieth to a fifth of its time misses targets that it meets by a factor of four on a quiet machine.
 
+## Payday on three seeds, at 339466d8
+
+`strandlab payday --slice` ran with `--seed` 801, 802 and 803, which each cell has in order, on 32 AMD EPYC cores. **It was not alternated with an earlier build.**
+The runs took 533, 510 and 511 s and 42 to 45 GB, and had no violation and no disk stall. Under 0.5% of the machine's time was stolen in each phase, but 3.4, 0.9 and 1.5% over the whole runs. **Bold is a miss.**
+
+| Phase | Answered, % | Within a second, % | Goodput a second | p50, ms | p99 | Hosts' ms a payment | Relays' kB | Recovered in, s |
+|---|---|---|---|---|---|---|---|---|
+| The peak | 100 in each | 99.7; 99.6; 99.7 | 504; 494; 497 | 259; 263; 262 | 424; **465; 463** | **3.3; 3.5; 3.6** | **4.9; 5.2; 4.9** | Not in 20; not in 20; 0 |
+| A host and a relay die | 100 in each | 99.7; 99.3; 99.8 | 506; 501; 501 | 315; **413**; 319 | 776; 916; 783 | 3.0; 3.2; 3.1 | 3.8; 3.9; 3.7 | 0; not in 20; 0.75 |
+| 1.6 times the peak | **72.8; 55.4; 90.1** | **44.9; 28.8; 72.0** | 362; 230; 580 | 1,381; 4,992; 431 | 6,003 or 6,004 | 4.2; 5.2; 3.0 | 8.0; 11.0; 5.9 | 2.3; 5.3; 0 |
+
+| Phase | The busiest host's core | A host's resident MB | Its live heap, MB | Relays sent, Mbit/s of 38 |
+|---|---|---|---|---|
+| The peak | 0.56; 0.58; 0.61 | 2,459; 2,395; 2,434 | **905; 878; 892** | 19.8; 20.7; 19.5 |
+| A host and a relay die | 0.68; 0.78; 0.73 | 2,429; 2,395; 2,434 | 951; 1,016; 975 | 15.3; 15.7; 14.7, with one relay dead |
+| 1.6 times the peak | 0.84; 0.75; 0.79 | 2,423; 2,383; 2,424 | 1,042; 1,003; 1,032 | 35.0; 34.9; 34.5 |
+
+| Target | The worst of three | Verdict |
+|---|---|---|
+| At the peak, 99.9% answered, with a p99 of 450 ms | 100%; 465 | The share is met, and the p99 missed |
+| With the deaths, 99.9% and 1 s | 100%; 916 | Met |
+| With the deaths, the median stays within 1.25 times | 1.57. The other two were 1.22 | Missed |
+| A payment costs hosts 1.8 ms, and relays 4 kB | 3.6; 5.2 | Missed |
+| A host's live heap is 700 MB | 905 | Missed |
+| Capacity is 1.6 times the peak, with 99% within a second | 28.8% | Missed |
+
+With seeds 801 and 802 the peak did not count as recovered, so **their deaths began tainted**. Twice the capacity was not run.
+
+**The peak's p99 and the overload are worse than at 6160112a,** which had 315 to 338 ms, and answered 93.5 to 96.8% at 1.6 times the peak. In two runs of three, goodput under overload fell below the peak's.
+The relays' links were again nearly full while no host's core was. The seeds and the machine differ from those runs', so a regression is neither shown nor excluded. The cause was not traced.
+The tail with the deaths is better than that build's worse run, of 1,868 ms, and a payment at the peak takes 0.3 to 0.6 kB less.
+
 ## What to speed up next
 
 1. Payday's bytes. At 5.5 kB a payment, the relays' links end its capacity before the hosts' cores do.
