@@ -205,6 +205,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Full size, after the rebuild](full-size-after-the-rebuild.md)
 - [All of Payday, after the rebuild](payday-after-the-rebuild.md)
 - [Both networks at full size, on the last builds](full-size-at-the-end.md)
+- [Figures of earlier builds](earlier-figures.md)
 - [Busy is not away](busy-voters.md)
 - [Letters](letters.md)
 - [Relays admit whole visits](admission.md)

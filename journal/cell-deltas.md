@@ -41,7 +41,7 @@ Of the 120 in a run of 24, the ledger's row takes 24, its three indexes 30, the 
 **Nearly all of that catch-up is 42 MB in one burst,** the size of the largest strand, whose sleepers the scenario leaves that far behind in random bytes. No feed could have spared it, and it recurs in every run of this seed.
 Without it a payment takes 11 kB, by subtraction, so the target of 10 is missed either way. The one run `--without sizes` shared its cores at a load of over 200: it answered a third of its payments, at 66 kB each, with a clean audit. It needs repeating on quiet cores.
 
-Devices [spent less](../docs/performance.md#figures) once the feed ran on the loop, but the node's log and loop changed beside it. Three tenths of that is Go's scheduler waking threads, and decoding is a tenth. The target of 4 is missed.
+Devices [spent less](earlier-figures.md#figures) once the feed ran on the loop, but the node's log and loop changed beside it. Three tenths of that is Go's scheduler waking threads, and decoding is a tenth. The target of 4 is missed.
 
 ## What it costs
 

@@ -66,7 +66,7 @@ A second reader found no fault in `Follower.watched`. It is set under the same l
 
 ## What it costs
 
-- **With one relay, nothing but the device's own packets can show that it has restarted.** So it pings every 3 s, for all its strands together, and the hosts see none of that. [Its packets](../docs/performance.md#figures) are about a third of the 58 a minute that asking took, and with several relays a quarter.
+- **With one relay, nothing but the device's own packets can show that it has restarted.** So it pings every 3 s, for all its strands together, and the hosts see none of that. [Its packets](earlier-figures.md#figures) are about a third of the 58 a minute that asking took, and with several relays a quarter.
 - An idle watcher takes a second reservation, and costs each voter a sync as it comes and one as it goes.
 - A watcher still asks every 2 s if it can't use the leader, if a restart has left an idle strand with none, or if the voters have 4,096 others or full disks.
 - Voters that share no busy strand fall silent after each run of commits, so each follower then sends each watcher one word. That was not measured.
@@ -79,7 +79,7 @@ Later entries took up [the paces and runs](relays-bytes.md), and [the idle phone
 
 **Three paces.** One quick pace would remove few lines. At 2 ms a busy strand's watchers would get twice the messages, whose headers now outweigh a payment, and at 10 ms contended transactions would start from older snapshots. Neither was measured. An eighth of the subscriber's round trip is the rule to try, with `hammer --shape both`.
 
-**An idle phone** [misses its targets](../docs/performance.md#figures) for traffic and memory. The traffic is its relay's keepalive: 179 bytes every 15 s. IP and UDP headers alone would be 9.7 MB at that rate, and the rate follows from leaving a dead relay within 20 s.
+**An idle phone** [misses its targets](earlier-figures.md#figures) for traffic and memory. The traffic is its relay's keepalive: 179 bytes every 15 s. IP and UDP headers alone would be 9.7 MB at that rate, and the rate follows from leaving a dead relay within 20 s.
 To meet both, a phone that has long been unused must give up being reachable, and be woken by a push. Three quarters of the memory is [the program's own file](garbage-collector.md#an-idle-phone).
 
 **A run of entries** spends 36 bytes on framing each, of which 14 repeat the index, term and checksum of the one before. That is 7% of what a waking phone fetches.
