@@ -74,7 +74,7 @@ A slice's strands are paid so seldom that over half of its payments meet one dea
 - **A held letter left though nobody waited for it,** even once it had been answered. That is one needless ask to a host or relay that has just said that it is full. A copy that stood aside sent its own too. Both are mended, and shown by unit tests only.
 - **`pulse` can still fail by chance.** It does if one payment misses and no phone has turned to TCP. Of ten runs, one or two at a time, two missed one payment, and a third had no TCP.
   Two misses were traced, one of them in a more crowded run, and had one shape. A window under one makes a device rest for up to 2 s, and three tries of 400 ms fit inside that.
-  0879b921 had a line of under four wait 1 s then, and five runs missed none, which is too few to show a gain. **It was reverted:** in `TestANarrowLinkKeepsItsGoodputUnderOverload` only 63% of refusals were prompt, where 95% must be. So this is not mended.
+  b1130c5b had a line of under four wait 1 s then, and five runs missed none, which is too few to show a gain. **It was reverted:** in `TestANarrowLinkKeepsItsGoodputUnderOverload` only 63% of refusals were prompt, where 95% must be. So this is not mended.
 - Three runs at a time on four cores, beside builds, collapsed in three runs of six. One of those gave ten payers `no_quorum` though every voter lived, which was not traced.
 
 `overload --bottlenecks link --link-mbit 5 --pulse 8s --rest 8s` ran in pairs, on two cores each of a busy machine. Each cell has a figure for each seed, and every audit was clean.
