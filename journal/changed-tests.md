@@ -887,7 +887,7 @@ And the simulator keeps its number of seeds, so its earlier changes of members a
 |---|---|
 | `TestAPhoneThatSleptThroughARecoveryIsToldOfTheDeletionAfterIt` was expected to fail, and wanted the phone told unasked. That would let a removed admin end the strand for it. With the same story, it now demands that the phone names the recovery, and is told of the deletion and has its write rejected once its user has opened the address | Sound. It asks less than the old test hoped for, but the manual has always had each member follow a recovery by hand. It adds demands on the message, the write's verdict and the status |
 | `TestAHostSignsNothingInAFalseStrandForVotersThatAreTrueOnes` was expected to fail, and asked only the rule. Its two cases are now played on nodes, by the two tests `TestAStrangerCannot…`, which are expected to fail | Stricter. Both cases remain, and each now shows the harm itself on nodes, where the old test showed only a gap in the rule. The fault is still there. A further reader agrees: both tests fail once the harm is gone, as the old one did |
-| Since a voter now signs only for a chain that leads from the id, the first of those two plays the same story in a recovered strand, and is still expected to fail. The sleeper's went, as its false strands can no longer seat a host, and what is left of that fault has no test. `TestAHostSignsNothingForAStrandWhoseVotersDoNotLeadFromItsID` demands the refusal. The stored folders' tests also add a voter and delete the strand | PENDING |
+| Since a voter now signs only for a chain that leads from the id, the first of those two plays the same story in a recovered strand, and is still expected to fail. The sleeper's went, as its false strands can no longer seat a host, and what is left of that fault has no test. `TestAHostSignsNothingForAStrandWhoseVotersDoNotLeadFromItsID` demands the refusal. The stored folders' tests also add a voter and delete the strand | Sound, by a reader who wrote the rule but not these tests. The new test demands both the refusal and a true strand's signatures. The sleeper's test demanded only that a fault was there, so no guard is lost, but that known issue now has no test |
 
 ### Ports that outlast a relay's restart
 
