@@ -43,6 +43,9 @@ A jam now counts only at a relay that the host's operator named, and only while 
 We first had a jam lower the leader's least intake from 16 strands to 3. It refuses after half a second, by when the queue was three seconds long, and goodput stayed under 5. That run had thin relays throughout, and was not committed.
 With thin relays throughout, the kept rule gives only 5 to 22, since each phone must also search for each host.
 
+**The mend doesn't always hold.** Its test failed once in CI, with 58% paid in time from 8 s after the crowd, where it demands 80%. That build, b2b7c1a5, then passed 40 runs, and 5519feca failed 2 of 29, with 51 and 64%.
+So it is no new fault. Runs fall into two groups, with about a fifth and a third of the crowd paid in time, and the one failure that we read was of the first. The cause is not traced, and the test is unchanged.
+
 ## A dead voter, and its return
 
 | A host and one relay of three die | Before | Now |
