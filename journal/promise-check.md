@@ -691,3 +691,11 @@ This repeats the check in about eight minutes, as root, on five cores:
 ```sh
 go build -o bin/ ./cmd/... && printf '%s\n' '--duration 6m' '--duration 3s --only '{large-restore,large-migration,wallets,paper-key,delete,stuck-reboots} | xargs -P3 -L1 bin/strandlab faults --seed $RANDOM --rate 400 --failovers 0
 ```
+
+### After the last change
+
+That command ran on b2b7c1a5 with seed 720203, beside CI. **It had no violation,** in 305,419 requests and 176 faults. That is six minutes of mixed faults, and so not the two clean runs of 30 that were wanted.
+
+`strandlab sim --seed 900001 --seeds 2000` ran on the same commit. **One seed failed, 901798, and it fails again when replayed.** It shows no wrong answer, but the strand never commits again.
+Four of its storage devices have full disks, restart and then crash, within three seconds. All pass their roll calls, and then each of the three voters waits for the best log of its roll call, so none is elected in two hours.
+Who held that log, and whether it still exists, was not traced. By reading, `vouch` ends the wait, but that was not tried. A rule for it touches what makes votes safe, so it was not changed in haste.
